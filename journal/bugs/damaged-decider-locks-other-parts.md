@@ -14,6 +14,6 @@ Now the node whose inquiry gets `records_damaged` quarantines its customer as `p
 
 **Cost.** After such a repair, the operator must release those customers. The step `report_unreadable_decision` is new; a node of 0.4.0 refuses it, and keeps the old behavior.
 
-**Limit.** The other replicas' damaged copies are not asked. A customer whose partition is unavailable from the damage until the decider's restore makes no inquiry in that time, and gets no mark.
+**Limit.** The other replicas' damaged copies are not asked. A customer whose first inquiry follows the decider's restore is [a separate case](restore-drops-open-decisions.md).
 
 **Tests.** `DamagedDeciderTest` and `SegmentStoreSalvageTest.lookupFindsRecordOrReportsItsLoss`.

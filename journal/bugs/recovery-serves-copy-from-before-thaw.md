@@ -27,4 +27,9 @@ raises the tombstone's version to it.
 
 **Test.** `servesNoHalfTransferIfSourceHasLostWriteAfterThaw` failed before.
 
-**Cost.** A field of level 2 in the placement of a customer whose move has thawed. A move before `upgrade finalize` has none, so it keeps the bug if both recoveries lose it.
+**Cost.** A field of level 2 in the placement of a customer whose move has thawed.
+
+## Open
+
+A move before `upgrade finalize` has no such field, so it keeps the bug (`servesNoHalfTransferIfMoveHasThawedBeforeFinalize`). A leader of 0.4.0 does not record the version, and no stored format may change while a rollback is possible.
+The only attempt without a new field is the failed one above.

@@ -20,6 +20,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.transaction.LinkReader;
+import io.domicile.core.transaction.SalvagedDecisions;
 import io.domicile.core.transaction.SalvagedLinks;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.FeatureSet;
@@ -142,7 +143,7 @@ final class RestoreCommand {
                 && customer.getAppliedRecord(SystemKeys.CUSTOMER_ID) != null;
     }
 
-    /** Makes {@code change} remove all records but the id and the stored results, or returns why it must not. */
+    /** Makes {@code change} remove all records but the id, the stored results, links and open decisions, or returns why it must not. */
     private Response.@Nullable Builder clearRecords(
             OwnedCustomer customer, RestoreRecords part, Change.Builder change) {
         if (!customer.hasLostRecords() && !Quarantine.isQuarantined(customer.getPlacement())) {
@@ -185,12 +186,17 @@ final class RestoreCommand {
             refusal.getFailureBuilder().setCanListResults(canListResults);
             return refusal;
         }
+        // The time needs level 2: a node of release 0.4.0 never sets accepts_lost_decision, so its intent would stay
+        // locked.
+        long lostDecisionsTime = SalvagedDecisions.addDecisions(store, customer, change);
         change.setClear(true)
                 .addAllMutations(results.getRecordsList())
                 .addAllMutations(SalvagedLinks.salvageLinks(
                         store, customer.getDigest(), change.getHeader(), incarnations.getCurrent()))
                 .addMutations(LinkReader.createHorizon(
-                        change.getHeader().getCommitTime(), change.getHeader().getWatermarkMillis()))
+                        change.getHeader().getCommitTime(),
+                        change.getHeader().getWatermarkMillis(),
+                        hasNewLevel ? lostDecisionsTime : 0))
                 .addMutations(createIdRecord(part));
         if (isListed) {
             ListedResults.addMark(change);

@@ -101,6 +101,9 @@ public final class AuditExecutor {
         if (!response.hasLinkPage()) {
             return response;
         }
+        // A recovery raises the generation to the attempt of an erasure abroad, which is no move between jurisdictions.
+        int lastArrivalAttempt = response.getLinkPage().getLastArrivalAttempt();
+        int lastStayGeneration = lastArrivalAttempt == 0 ? generation : Math.min(generation, lastArrivalAttempt);
         for (TransactionLink.Builder link : response.getLinkPageBuilder().getLinksBuilderList()) {
             List<Move> laterMoves = placement.getMovesList().stream()
                     .filter(move -> Moves.isCommitted(move) && move.getAttempt() > link.getGeneration())
@@ -109,7 +112,7 @@ public final class AuditExecutor {
                 link.clearIsFromOtherStay();
             } else if (laterMoves.isEmpty() && !Customers.isResident(placement)) {
                 // A recovery does not reconstruct a move that was done.
-                link.setPrecedesLostMove(link.getGeneration() < generation);
+                link.setPrecedesLostMove(link.getGeneration() < lastStayGeneration);
             }
             link.clearGeneration();
         }

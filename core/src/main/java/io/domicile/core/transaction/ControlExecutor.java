@@ -112,9 +112,11 @@ public final class ControlExecutor {
         Consumer<Slice> reader = key -> store.readRecord(digest.high(), digest.low(), key, new RecordView());
         switch (control.getStepCase()) {
             case RESOLVE -> reader.accept(intentKey);
-            case INQUIRE ->
+            case INQUIRE -> {
                 reader.accept(
                         TransactionKeys.encodeDecisionKey(control.getInquire().getId()));
+                reader.accept(LinkReader.HORIZON_KEY);
+            }
             case FORGET ->
                 control.getForget().getIdsList().forEach(id -> reader.accept(TransactionKeys.encodeDecisionKey(id)));
             case LIST_DECISIONS -> scanDecisions(digest, control.getListDecisions(), ControlResult.newBuilder());
@@ -299,9 +301,7 @@ public final class ControlExecutor {
         OptionalLong decisionTime = findDecisionTime(customer, inquiry.getId());
         counters.count(Counter.TRANSACTION_INQUIRIES);
         if (decisionTime.isEmpty()) {
-            responder.accept(Response.newBuilder()
-                    .setFailure(Requests.createFailure(
-                            FailureCode.FAILURE_CODE_RECORDS_DAMAGED, "the damaged data may hold the decision")));
+            responder.accept(createDamageRefusal());
             return true;
         } else if (decisionTime.getAsLong() != 0) {
             return answerAfterPending(customer, decisionTime.getAsLong(), responder);
@@ -327,6 +327,12 @@ public final class ControlExecutor {
                         .setControlResult(ControlResult.newBuilder().setSearchedTime(page.getNextAfterTime())));
                 return true;
             }
+        }
+        if (!inquiry.getAcceptsLostDecision()
+                && Customers.isResident(customer.getPlacement())
+                && inquiry.getPrepareTime() < SalvagedDecisions.readLossTime(store, customer)) {
+            responder.accept(createDamageRefusal());
+            return true;
         }
         if (customer.getHeader().getSequence() == 0) {
             // A fence would mark the id as used. No decide can follow: a coordinator prepares only once its decider
@@ -426,6 +432,12 @@ public final class ControlExecutor {
 
     private static Response.Builder createResult(long decisionTime) {
         return Response.newBuilder().setControlResult(ControlResult.newBuilder().setDecisionTime(decisionTime));
+    }
+
+    private static Response.Builder createDamageRefusal() {
+        return Response.newBuilder()
+                .setFailure(Requests.createFailure(
+                        FailureCode.FAILURE_CODE_RECORDS_DAMAGED, "the damaged data may hold the decision"));
     }
 
     private static Response.Builder createLogRefusal() {

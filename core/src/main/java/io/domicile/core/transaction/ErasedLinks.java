@@ -106,7 +106,9 @@ public final class ErasedLinks {
 
     /** Like {@link LinkReader#readAllStays}, for the {@code placement} of an erased customer. */
     public static LinkPage readAllStays(Placement placement, long afterTime) {
-        return readPage(placement, afterTime, Integer.MAX_VALUE, 0);
+        return readPage(placement, afterTime, Integer.MAX_VALUE, 0).toBuilder()
+                .setLastArrivalAttempt(getErasure(placement).getArrivalAttempt())
+                .build();
     }
 
     /** Like {@link LinkReader#readPage}, for the {@code placement} of a customer who was erased here. */

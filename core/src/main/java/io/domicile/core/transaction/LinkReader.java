@@ -22,7 +22,7 @@ public final class LinkReader {
     private static final int MAX_LINKS_PER_PAGE = 512;
     private static final int MAX_DIGEST_HALVES_PER_PART = 14;
 
-    private static final Slice HORIZON_KEY = TransactionKeys.encodeLinkKey(0);
+    static final Slice HORIZON_KEY = TransactionKeys.encodeLinkKey(0);
 
     private final RecordStore store;
     private final Incarnations incarnations;
@@ -36,10 +36,16 @@ public final class LinkReader {
 
     /** Returns the link horizon of a customer with {@code watermarkMillis}, who has no links up to the hybrid {@code time}. */
     public static StoredRecord createHorizon(long time, long watermarkMillis) {
+        return createHorizon(time, watermarkMillis, 0);
+    }
+
+    /** Like {@link #createHorizon(long, long)}, for a customer who may also lack open decisions up to {@code lostDecisionsTime}. */
+    public static StoredRecord createHorizon(long time, long watermarkMillis, long lostDecisionsTime) {
         return StoredRecord.newBuilder()
                 .setKey(HORIZON_KEY.toByteString())
                 .setValue(TransactionLink.newBuilder()
                         .setDecisionTime(time)
+                        .setLostDecisionsTime(lostDecisionsTime)
                         .build()
                         .toByteString())
                 .setExpiresAtMillis(watermarkMillis + Limits.LINK_RETENTION_MILLIS)

@@ -14,7 +14,7 @@ public final class SalvagedLinks {
     private static final int MAX_KEPT_BYTES = 64 << 10;
 
     /** The scan descends, so it first passes the stored results. This bounds the time for which it holds the shard. */
-    private static final long MAX_SCANNED_BYTES = 8 << 20;
+    static final long MAX_SCANNED_BYTES = 8 << 20;
 
     private final List<StoredRecord> links = new ArrayList<>();
     private final long watermarkMillis;

@@ -11,6 +11,7 @@ import java.nio.ByteBuffer;
 public final class TransactionKeys {
     public static final ByteString INTENT = SystemKeys.INTENT;
 
+    /** A restore keeps the {@link SalvagedDecisions}. */
     static final ByteString DECISION_PREFIX = createPrefix('d');
 
     /** It precedes {@link SystemKeys#FIRST_RESULT}, so a restore keeps only the {@link SalvagedLinks}. Decision time 0 is the key of the link horizon. */

@@ -90,21 +90,22 @@ public final class WorkAgent {
                 .setBallot(intent.getBallot())
                 .setSearchedTime(searchedTime);
         return sendControl(decider, TransactionControl.newBuilder().setInquire(inquiry))
-                .exceptionallyCompose(error -> reportFailedInquiry(digest, intent, error))
+                .exceptionallyCompose(error -> reportFailedInquiry(digest, intent, error)
+                        .thenCompose(_ -> sendControl(
+                                decider,
+                                TransactionControl.newBuilder().setInquire(inquiry.setAcceptsLostDecision(true)))))
                 .thenCompose(result -> result.getSearchedTime() != 0
                         ? completeIntent(digest, intent, result.getSearchedTime())
                         : resolveIntent(digest, intent.getTransactionId(), result.getDecisionTime()));
     }
 
-    /** Quarantines the customer if {@code error} shows that the decision is unreadable. The result always fails. */
+    /** Quarantines the customer if {@code error} shows that the decision is unreadable. Otherwise the result fails. */
     private CompletableFuture<ControlResult> reportFailedInquiry(Digest digest, Intent intent, Throwable error) {
         Throwable cause =
                 error instanceof CompletionException ? Objects.requireNonNullElse(error.getCause(), error) : error;
         return isDamageError.test(cause)
                 ? sendControl(
-                                digest,
-                                TransactionControl.newBuilder().setReportUnreadableDecision(intent.getTransactionId()))
-                        .thenCompose(_ -> CompletableFuture.failedFuture(error))
+                        digest, TransactionControl.newBuilder().setReportUnreadableDecision(intent.getTransactionId()))
                 : CompletableFuture.failedFuture(error);
     }
 

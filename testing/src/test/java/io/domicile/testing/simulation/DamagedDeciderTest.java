@@ -4,12 +4,18 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionId;
+import io.domicile.testing.KnownBugException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the customer who decides a transaction does not make the other parties unavailable. */
 class DamagedDeciderTest {
@@ -38,22 +44,8 @@ class DamagedDeciderTest {
     void quarantinesOtherPartIfDecisionIsUnreadableOnEveryReplica() {
         TransferScript.run(FaultScript.createCheckpointingSettings(), transfers -> {
             FaultScript script = transfers.script;
-            transfers.setAgentsPaused(true);
-            transfers.payUntil(TransferScript.RESOLVE, "payment");
-            transfers.coordinator.kill();
-            script.write(EU, "large", "starts a checkpoint ".repeat(200));
-            script.runForMillis(3_000);
-            TransactionId id =
-                    transfers.getHeader(transfers.payer).getWork().getIntent().getTransactionId();
-            // The key of the decision has the transaction's nonce.
-            String nonceBytes = new String(
-                    ByteBuffer.allocate(Long.BYTES).putLong(id.getNonce()).array(), StandardCharsets.ISO_8859_1);
-            for (SimulatedNode node : script.cluster.listNodes(EU)) {
-                node.holdDown(true);
-                node.getDevice().corruptText(nonceBytes);
-                node.release();
-                script.waitUntilSettled();
-            }
+            commitWithoutResolve(transfers);
+            corruptDecision(transfers);
             transfers.setAgentsPaused(false);
             script.runForMillis(30_000);
 
@@ -76,5 +68,113 @@ class DamagedDeciderTest {
             assertThat(ExpirySteps.sendRequest(script, correction)).matches(Response::hasPlacement);
             assertThat(transfers.findTotal(EU)).contains(TransferScript.INITIAL_BALANCE);
         });
+    }
+
+    @Test
+    void restoreKeepsReadableDecision() {
+        TransferScript.run(transfers -> {
+            commitWithoutResolve(transfers);
+            markPayeeDamaged(transfers);
+
+            restoreBalance(transfers, transfers.payee, 10);
+            resolvePayerIntent(transfers);
+
+            assertThat(transfers.findBalance(EU, transfers.payer)).contains(90L);
+            transfers.script.waitUntil(
+                    () -> !transfers.getHeader(transfers.payee).hasWork());
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void quarantinesOtherPartThatInquiresAfterRestore(int restoreCount) {
+        TransferScript.run(FaultScript.createCheckpointingSettings(), transfers -> {
+            commitWithoutResolve(transfers);
+            corruptDecision(transfers);
+
+            restoreBalance(transfers, transfers.payee, 10);
+            for (int count = 1; count < restoreCount; count++) {
+                markPayeeDamaged(transfers);
+                restoreBalance(transfers, transfers.payee, 10);
+            }
+            resolvePayerIntent(transfers);
+
+            assertThat(transfers.findBalance(EU, transfers.payer)).isEmpty();
+            restoreBalance(transfers, transfers.payer, 90);
+
+            // A transaction that is prepared after the restore aborts without a quarantine.
+            transfers.script.runForMillis(2_000);
+            transfers.holdSteps(TransferScript.DECIDE);
+            SimulatedCoordinator coordinator = transfers.startCoordinator(EU);
+            var _ = TransferScript.startPayment(coordinator, transfers.payer, transfers.payee, 10, "later");
+            transfers.script.waitUntil(
+                    () -> transfers.getHeader(transfers.payer).getWork().hasIntent());
+            coordinator.kill();
+            resolvePayerIntent(transfers);
+            assertThat(transfers.findBalance(EU, transfers.payer)).contains(90L);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The erasure of a damaged decider removes its open decisions",
+            withExceptions = KnownBugException.class)
+    void keepsCommittedPartThatInquiresAfterErasure() {
+        TransferScript.run(transfers -> {
+            commitWithoutResolve(transfers);
+            markPayeeDamaged(transfers);
+
+            transfers.script.waitForMove(
+                    RegionRecoveryTest.startErasure(transfers.script, EU), MoveState.MOVE_STATE_ERASING);
+            resolvePayerIntent(transfers);
+
+            Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
+            KnownBugException.checkPromise(() -> assertThat(balance).isIn(Optional.empty(), Optional.of(90L)));
+        });
+    }
+
+    /** Commits a payment of 10. The payer keeps its intent, and the work agents stay paused. */
+    private static void commitWithoutResolve(TransferScript transfers) {
+        transfers.setAgentsPaused(true);
+        transfers.payUntil(TransferScript.RESOLVE, "payment");
+        transfers.coordinator.kill();
+    }
+
+    private static void corruptDecision(TransferScript transfers) {
+        FaultScript script = transfers.script;
+        script.write(EU, "large", "starts a checkpoint ".repeat(200));
+        script.runForMillis(3_000);
+        TransactionId id =
+                transfers.getHeader(transfers.payer).getWork().getIntent().getTransactionId();
+        // The key of the decision has the transaction's nonce.
+        String nonceBytes = new String(
+                ByteBuffer.allocate(Long.BYTES).putLong(id.getNonce()).array(), StandardCharsets.ISO_8859_1);
+        for (SimulatedNode node : script.cluster.listNodes(EU)) {
+            node.holdDown(true);
+            node.getDevice().corruptText(nonceBytes);
+            node.release();
+            script.waitUntilSettled();
+        }
+    }
+
+    private static void markPayeeDamaged(TransferScript transfers) {
+        transfers.script.runForMillis(500);
+        for (SimulatedNode node : transfers.script.cluster.listNodes(EU)) {
+            SimulatedShard shard = node.findShard(0);
+            shard.execute(() -> shard.store.markCustomerDamaged(transfers.payee.digest()));
+        }
+    }
+
+    private static void restoreBalance(TransferScript transfers, Customer customer, long balance) {
+        assertThat(transfers.findBalance(EU, customer)).isEmpty();
+        Request restore =
+                PartialTransactionTest.createRestore(customer, balance).build();
+        assertThat(ExpirySteps.sendRequest(transfers.script, restore)).matches(Response::hasPlacement);
+    }
+
+    private static void resolvePayerIntent(TransferScript transfers) {
+        transfers.setAgentsPaused(false);
+        transfers.script.waitUntil(
+                () -> !transfers.getHeader(transfers.payer).getWork().hasIntent());
     }
 }

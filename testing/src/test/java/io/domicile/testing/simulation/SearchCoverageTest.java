@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.TransactionAudit;
 import io.domicile.protocol.wire.TransactionLink;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.KnownBugException;
@@ -109,6 +110,40 @@ class SearchCoverageTest {
                             .getLast()
                             .uncheckedCustomers())
                     .isEmpty();
+        });
+    }
+
+    /** A link with {@code precedes_lost_move} makes its owner unchecked if its counterpart is unknown in {@code eu}. */
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void erasureAbroadIsNoLostMove(boolean losesMove, boolean paysAbroad) {
+        TransferScript.run(transfers -> {
+            FaultScript script = transfers.script;
+            List<SimulatedDisk.Snapshot> beforeMove = takeSnapshots(script, EU);
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            transfers.call(EU, transfers.payer, TransferScript.createMove(transfers.payer, "us"));
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+            script.runForMillis(10_000);
+            List<SimulatedDisk.Snapshot> copies = losesMove ? beforeMove : takeSnapshots(script, EU);
+            if (paysAbroad) {
+                assertThat(transfers
+                                .await(TransferScript.startPayment(
+                                        transfers.startCoordinator(US), transfers.payer, transfers.payee, 10, ""))
+                                .failure())
+                        .isNull();
+            }
+            erasePayee(script, US);
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, EU, copies, true));
+
+            Request listing = transfers
+                    .payee
+                    .createRequest()
+                    .setTransactionAudit(TransactionAudit.newBuilder().setListLinks(1))
+                    .build();
+            assertThat(ExpirySteps.sendRequest(script, listing).getLinkPage().getLinksList())
+                    .extracting(TransactionLink::getPrecedesLostMove)
+                    .containsExactly(losesMove && !paysAbroad);
         });
     }
 

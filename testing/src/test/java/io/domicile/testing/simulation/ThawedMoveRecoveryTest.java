@@ -6,10 +6,12 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.storage.disk.SimulatedDisk;
+import io.domicile.testing.KnownBugException;
 import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The destination of a move is recovered from a complete copy, after which the source had served the customer again. */
 class ThawedMoveRecoveryTest {
@@ -58,8 +61,28 @@ class ThawedMoveRecoveryTest {
     /** The source's recovery has the payer's part, but only a state of the payee from before the transfer. */
     @Test
     void servesNoHalfTransferIfSourceHasLostWriteAfterThaw() {
+        assertThat(findTotalAfterBothRecoveries(FeatureSet.RELEASE_0_5_LEVEL))
+                .isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Placement.recopied_version needs feature level 2",
+            withExceptions = KnownBugException.class)
+    void servesNoHalfTransferIfMoveHasThawedBeforeFinalize() {
+        Optional<Long> total = findTotalAfterBothRecoveries(FeatureSet.RELEASE_0_5_LEVEL - 1);
+
+        KnownBugException.checkPromise(
+                () -> assertThat(total).isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE)));
+    }
+
+    /** Returns the sum of the served balances, or empty if a customer is refused. */
+    private static Optional<Long> findTotalAfterBothRecoveries(int featureLevel) {
+        List<Optional<Long>> totals = new ArrayList<>();
         TransferScript.run(
-                ScaleSimulation.createTopology(2, FaultScript.PARTITION_COUNT), ShardSettings.DEFAULT, transfers -> {
+                ScaleSimulation.createTopology(2, FaultScript.PARTITION_COUNT, featureLevel),
+                ShardSettings.DEFAULT,
+                transfers -> {
                     FaultScript script = transfers.script;
                     int attempt = script.startMove(EU, US);
                     Backup prepared = takeBackupBeforeThaw(script, false);
@@ -77,9 +100,9 @@ class ThawedMoveRecoveryTest {
 
                     ForgottenMoveRecoveryTest.recoverBackups(script, prepared);
 
-                    assertThat(transfers.findTotal(US))
-                            .isIn(Optional.empty(), Optional.of(TransferScript.INITIAL_BALANCE));
+                    totals.add(transfers.findTotal(US));
                 });
+        return totals.getLast();
     }
 
     /** Returns the {@code otherSnapshots} of {@code eu}, with {@code customerSnapshots} for the replicas of the script's customer. */
