@@ -27,6 +27,8 @@ They reveal nothing that the counterparts' own links do not, and expire with tho
 
 Links that are unreadable, or beyond those limits (`findsLostPartWhoseCounterpartWasErasedAfterDamage`). No disk then has a trace of the transaction. An erased party is still listed by name.
 Higher limits would let a merchant's erasure fail on a full disk.
+A model that tested the fix showed that the scan's limit applies even with two counterparts (`findsLostPartBehindManyNewerLinksOfErasedParty`). No fix was built: the scan runs in the erasure's one step,
+so a longer one would hold the shard, and would have to be spread over steps.
 
 A restore by release 0.4.0 leaves neither links nor a horizon, and so looks exactly like a lost part. Its counterparts are quarantined needlessly, and can be released (`reportsNoCompleteTransactionAfterRestoreByPreviousRelease`).
 

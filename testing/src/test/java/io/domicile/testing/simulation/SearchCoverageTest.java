@@ -162,6 +162,30 @@ class SearchCoverageTest {
     }
 
     @Test
+    @ExpectedToFail(value = "An erasure scans only the newest 1,024 links", withExceptions = KnownBugException.class)
+    void findsLostPartBehindManyNewerLinksOfErasedParty() {
+        runWithTwoPartitions(transfers -> {
+            FaultScript script = transfers.script;
+            List<SimulatedDisk.Snapshot> beforeTransfer = takeSnapshots(script, EU);
+            assertThat(transfers.pay(10, "").failure()).isNull();
+            // The first neighbor is in the payee's partition, so the recovery keeps these payments.
+            Customer neighbor = script.neighbors.getFirst();
+            for (int count = 0; count < 1_024; count++) {
+                var payment = TransferScript.startPayment(transfers.coordinator, neighbor, transfers.payee, 0, "");
+                assertThat(transfers.await(payment).failure()).isNull();
+            }
+            erasePayee(script, EU);
+            List<SimulatedDisk.Snapshot> copies =
+                    ThawedMoveRecoveryTest.replaceCustomerSnapshots(script, beforeTransfer, takeSnapshots(script, EU));
+
+            script.recoverJurisdiction(EU, restoreSnapshots(script, EU, copies, true));
+
+            Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
+            KnownBugException.checkPromise(() -> assertThat(balance).isIn(Optional.empty(), Optional.of(90L)));
+        });
+    }
+
+    @Test
     void tombstoneKeepsOneLinkPerCounterpartUntilItExpires() {
         TransferScript.run(transfers -> {
             FaultScript script = transfers.script;
