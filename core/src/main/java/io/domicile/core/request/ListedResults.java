@@ -23,7 +23,7 @@ final class ListedResults {
 
     private ListedResults() {}
 
-    /** Returns the readable results from {@code fromKey} on, which is empty for the first page. */
+    /** Returns the readable results and markers from {@code fromKey} on, which is empty for the first page. */
     static ResultPage readPage(RecordStore store, OwnedCustomer customer, ByteString fromKey) {
         ResultPage.Builder page =
                 ResultPage.newBuilder().setVersion(customer.getHeader().getVersion());
@@ -34,9 +34,13 @@ final class ListedResults {
                             fromKey.startsWith(SystemKeys.FIRST_RESULT) ? fromKey : SystemKeys.FIRST_RESULT,
                             MAX_SCANNED_BYTES,
                             record -> {
-                                if (ResultKeys.isKeyedResult(record) && record.getExpiresAtMillis() > watermarkMillis) {
+                                if (record.getKey().startsWith(SystemKeys.FIRST_RESULT)
+                                        && record.getExpiresAtMillis() > watermarkMillis) {
                                     page.addResults(
-                                            StoredResults.replaceResponse(record, "a restore has dropped the result"));
+                                            ResultKeys.isMarker(record)
+                                                    ? record
+                                                    : StoredResults.replaceResponse(
+                                                            record, "a restore has dropped the result"));
                                 }
                             },
                             range -> {
@@ -83,8 +87,13 @@ final class ListedResults {
         long version = change.getHeader().getVersion();
         for (StoredRecord result : part.getListedResultsList()) {
             if (customer.getLatestRecord(result.getKey()) == null) {
-                change.addMutations(
-                        result.toBuilder().clearDeleted().setVersion(version).setExpiresAtMillis(expiryMillis));
+                // The version of a marker decides whether a restore has undone its part.
+                boolean keepsVersion =
+                        ResultKeys.isMarker(result) && result.getVersion() > 0 && result.getVersion() < version;
+                change.addMutations(result.toBuilder()
+                        .clearDeleted()
+                        .setVersion(keepsVersion ? result.getVersion() : version)
+                        .setExpiresAtMillis(expiryMillis));
             }
         }
         if (part.getListedResultsCount() == 0 && customer.getLatestRecord(SystemKeys.DROPPED_RESULTS) != null) {

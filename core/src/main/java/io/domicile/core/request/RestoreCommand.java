@@ -8,6 +8,7 @@ import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_UNFIN
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
@@ -313,6 +314,7 @@ final class RestoreCommand {
         }
         if (!change.getClear()) {
             ListedResults.addResults(customer, part, expiryMillis, change);
+            addsEarlierVersion |= part.getListedResultsList().stream().anyMatch(ResultKeys::isMarker);
         }
         ImportedKeys.addResults(
                 part.getIdempotencyKeysList(),

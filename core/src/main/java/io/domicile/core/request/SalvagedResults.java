@@ -52,6 +52,7 @@ final class SalvagedResults {
         int recordBytes = record.getSerializedSize();
         if (ResultKeys.isMarker(record) && keptBytes + recordBytes > Limits.MAX_TRANSACTION_BYTES) {
             // A marker must not displace a result. Binary idempotency keys with leading zero bytes can still follow.
+            isFull |= record.getExpiresAtMillis() > watermarkMillis;
             scannedBytes += recordBytes;
             return scannedBytes <= MAX_SCANNED_BYTES;
         }

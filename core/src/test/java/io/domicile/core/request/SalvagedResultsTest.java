@@ -33,6 +33,7 @@ class SalvagedResultsTest {
         }
 
         assertThat(results.listRecords().contains(result)).isTrue();
+        assertThat(results.hasDroppedResults()).isTrue();
     }
 
     private static StoredRecord createRecord(ByteString key, long version) {

@@ -9,6 +9,7 @@ import io.domicile.client.BlockingClient;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
+import io.domicile.client.Part;
 import io.domicile.client.RequestOptions;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -52,6 +53,9 @@ class CustomerRestoreIT {
     /** With 250 bytes each, they exceed the first part of a restore. */
     private static final List<String> IMPORTED_KEYS =
             IntStream.range(0, 30_000).mapToObj("%0250d"::formatted).toList();
+
+    /** A few markers can fit into the first part of a restore. */
+    private static final int FEE_COUNT = 20;
 
     private final List<Process> processes = new ArrayList<>();
     private final Map<String, Long> paymentVersions = new HashMap<>();
@@ -154,8 +158,19 @@ class CustomerRestoreIT {
         assertThat(Pattern.compile("\\d{250}").matcher(exported).results().count())
                 .isEqualTo(IMPORTED_KEYS.size());
         assertThatThrownBy(() -> sendPayment("eu:many-keys", "payment")).hasMessageStartingWith("outcome_unknown");
+        IntStream.range(0, FEE_COUNT)
+                .forEach(index -> assertThatThrownBy(() -> sendFee(index)).hasMessageStartingWith("outcome_unknown"));
         sendPayment("eu:many-keys", "new");
         assertThat(client.get("eu:many-keys", "balance").value()).isEqualTo(Contents.ofUtf8("200"));
+    }
+
+    /** The first part only reads, so the payer has the marker but not the idempotency key. */
+    private void sendFee(int index) {
+        client.transactAcross(
+                List.of(
+                        Part.of("eu:reader", Operation.get("balance")),
+                        Part.of("eu:many-keys", Operation.add("balance", -1))),
+                RequestOptions.withIdempotencyKey("fee-" + index));
     }
 
     private void createDamagedCustomers() throws IOException {
@@ -171,6 +186,8 @@ class CustomerRestoreIT {
                         .map("{\"customer\": \"eu:many-keys\", \"idempotency_keys\": [\"%s\"]}"::formatted)
                         .toList());
         CLUSTER.runCommand("import", keyFile.toString()).requireSuccess();
+        client.createCustomer("eu:reader", "eu-1");
+        IntStream.range(0, FEE_COUNT).forEach(this::sendFee);
         IntStream.range(0, FILLER_COUNT).forEach(index -> client.createCustomer("eu:filler-" + index, "eu-1"));
         for (String region : REGIONS) {
             while (!isCheckpointed(region)) {
