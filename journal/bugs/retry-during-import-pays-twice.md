@@ -21,7 +21,7 @@
 **Cause.** The payer was served from its creation on, before its keys were stored.
 
 **Fix.** From level 2 on, a creation with `awaits_imported_keys` stores the system record `PENDING_KEYS`. While it is set, a keyed transaction without a stored result is `unavailable`, whichever part
-the customer has. The `ImportKeys` request with the last key clears it. An export marks each earlier line with `more_keys`, and a customer's batches with keys are written in order.
+the customer has. An `ImportKeys` request [after the last record](import-overwrites-admitted-retry.md) clears it. An export marks each earlier line with `more_keys`, and a customer's batches with keys are written in order.
 
 - Only a creation sets the record. So a delayed request of an interrupted run cannot set it again, and the repeated run clears it.
 - It is a record, so it moves with a customer whose home is abroad. It expires when the missing keys would have expired.

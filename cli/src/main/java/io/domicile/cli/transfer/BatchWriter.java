@@ -60,6 +60,31 @@ class BatchWriter {
         }
     }
 
+    /** Ends the refusal of keyed transactions by a customer whose keys and records are written. It is idempotent. */
+    void finishCustomer(ImportWindow.Target target) {
+        String home = target.home();
+        Retries.sendRequest(() -> home == null
+                ? router.routeClient(target.customerId(), client -> clearPendingKeys(client, target))
+                : clearPendingKeys(
+                        router.getClient(locateHome(home).jurisdiction().name()), target));
+    }
+
+    private static ImportWindow.Target clearPendingKeys(DomicileClient client, ImportWindow.Target target) {
+        try {
+            OperatorCalls.importKeys(
+                    client.asBlocking(),
+                    target.customerId(),
+                    ImportKeys.newBuilder().setIsLast(true).build());
+        } catch (DomicileException e) {
+            // Before 'upgrade finalize', the nodes refuse the command, and no customer awaits keys.
+            boolean isRefused = e.getCode() == ErrorCode.CONDITION_FAILED || e.getCode() == ErrorCode.INVALID_ARGUMENT;
+            if (!isRefused) {
+                throw e;
+            }
+        }
+        return target;
+    }
+
     /** No hint is followed: the line says in which jurisdiction its contents belong. */
     private void writeAtHome(Batch batch, String home) {
         String customerId = batch.target().customerId();
@@ -128,9 +153,6 @@ class BatchWriter {
         List<ImportKeys.Builder> commands = new ArrayList<>();
         addKeyCommands(batch, /* isSingleCustomer= */ false, commands);
         addKeyCommands(batch, /* isSingleCustomer= */ true, commands);
-        if (!commands.isEmpty()) {
-            commands.getLast().setIsLast(!batch.hasMoreKeys());
-        }
         commands.forEach(
                 command -> OperatorCalls.importKeys(client, batch.target().customerId(), command.build()));
     }

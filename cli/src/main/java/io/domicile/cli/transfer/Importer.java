@@ -14,10 +14,12 @@ import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,13 +38,16 @@ final class Importer {
     private final Semaphore bytePermits = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
     private final Deque<PendingWindow> pendingWindows = new ArrayDeque<>();
 
+    /** The customers of the latest window whose keys are complete, and who may refuse keyed transactions until their last record. */
+    private final Map<String, KeyWrite> keyWritesByCustomer = new HashMap<>();
+
     /** The first failure that says nothing against its lines, such as an outage. It ends the import. */
     private final AtomicReference<@Nullable DomicileException> fatalError = new AtomicReference<>();
 
     /**
      * A window whose batches are being written.
      *
-     * @param results by batch
+     * @param results by batch, and then by finished customer
      * @param writesByCustomer each completes with the customer's last batch in the window
      */
     private record PendingWindow(
@@ -51,6 +56,9 @@ final class Importer {
             Map<String, CompletableFuture<?>> writesByCustomer) {}
 
     private record BatchResult(int writtenRecordCount, List<Rejection> rejections) {}
+
+    /** The batch after which a customer has all its idempotency keys, without its contents. */
+    private record KeyWrite(Target target, long lineNumber, CompletableFuture<BatchResult> result) {}
 
     /** The target of a customer's latest batch, and the writes that its batches wait for. */
     private record Dependency(Target target, CompletableFuture<?> earlierWrites) {}
@@ -68,11 +76,17 @@ final class Importer {
             progress.requireUnfinishedCheckpoint();
         }
         progress.startRun(null);
-        for (ImportWindow window = firstWindow; !window.isEmpty(); window = ImportWindow.read(input)) {
-            pendingWindows.add(startWindow(window));
+        boolean followsCheckpoint = progress.getCheckpoint().lineCount() > 0;
+        ImportWindow window = firstWindow;
+        while (!window.isEmpty()) {
+            PendingWindow pending = startWindow(window, followsCheckpoint);
+            followsCheckpoint = false;
+            pendingWindows.add(pending);
             if (pendingWindows.size() == MAX_PENDING_WINDOWS) {
                 finishWindow(pendingWindows.remove());
             }
+            window = ImportWindow.read(input);
+            finishCustomers(pending, window);
         }
         while (!pendingWindows.isEmpty()) {
             finishWindow(pendingWindows.remove());
@@ -80,14 +94,16 @@ final class Importer {
         progress.finishRun();
     }
 
-    private PendingWindow startWindow(ImportWindow window) {
+    /** With {@code followsCheckpoint}, an earlier run may have stored the keys of any customer in {@code window}. */
+    private PendingWindow startWindow(ImportWindow window, boolean followsCheckpoint) {
         PendingWindow pending = new PendingWindow(window, new ArrayList<>(), new HashMap<>());
         Map<String, Dependency> dependenciesByCustomer = new HashMap<>();
         for (Batch batch : window.batches()) {
             writer.selectJurisdiction(batch);
             String customerId = batch.target().customerId();
             Dependency dependency = dependenciesByCustomer.get(customerId);
-            // The batch with the last idempotency key declares that all are stored.
+            boolean mayFollowKeys = followsCheckpoint && dependency == null;
+            // A line's idempotency keys precede the records of later lines.
             if (dependency == null
                     || !dependency.target().equals(batch.target())
                     || batch.target().hasIdempotencyKeys()) {
@@ -100,8 +116,40 @@ final class Importer {
                     dependency.earlierWrites().thenApplyAsync(_ -> writeBatch(batch), executor);
             pending.results().add(result);
             pending.writesByCustomer().merge(customerId, result, CompletableFuture::allOf);
+            if (batch.hasMoreKeys()) {
+                keyWritesByCustomer.remove(customerId);
+            } else if (batch.awaitsKeys() || mayFollowKeys) {
+                keyWritesByCustomer.put(
+                        customerId,
+                        new KeyWrite(batch.target(), batch.lineNumbers().getLast(), result));
+            }
         }
         return pending;
+    }
+
+    /** Makes each customer without a line in {@code nextWindow} admit keyed transactions after its writes in {@code pending}. */
+    private void finishCustomers(PendingWindow pending, ImportWindow nextWindow) {
+        Set<String> continuedCustomers = nextWindow.batches().stream()
+                .map(batch -> batch.target().customerId())
+                .collect(Collectors.toSet());
+        pending.writesByCustomer().forEach((customerId, writes) -> {
+            KeyWrite keyWrite = continuedCustomers.contains(customerId) ? null : keyWritesByCustomer.remove(customerId);
+            if (keyWrite != null) {
+                pending.results().add(writes.thenApplyAsync(_ -> finishCustomer(keyWrite), executor));
+            }
+        });
+    }
+
+    private BatchResult finishCustomer(KeyWrite keyWrite) {
+        try {
+            if (fatalError.get() == null
+                    && keyWrite.result().join().rejections().isEmpty()) {
+                writer.finishCustomer(keyWrite.target());
+            }
+            return new BatchResult(0, List.of());
+        } catch (DomicileException | CommandException e) {
+            return reportFailure(List.of(keyWrite.lineNumber()), e);
+        }
     }
 
     private CompletableFuture<?> getEarlierWrites(String customerId) {
@@ -127,16 +175,18 @@ final class Importer {
                     .flatMap(key -> batch.lineNumbersByKey().getOrDefault(key, List.of()).stream())
                     .toList();
             return new BatchResult(batch.operations().size() - e.getKeys().size(), rejectLines(lineNumbers, e));
-        } catch (DomicileException e) {
-            if (e.isRetryable()) {
-                fatalError.compareAndSet(null, e);
-            }
-            return new BatchResult(0, rejectLines(batch.lineNumbers(), e));
-        } catch (CommandException e) {
-            return new BatchResult(0, rejectLines(batch.lineNumbers(), e));
+        } catch (DomicileException | CommandException e) {
+            return reportFailure(batch.lineNumbers(), e);
         } finally {
             bytePermits.release(permitCount);
         }
+    }
+
+    private BatchResult reportFailure(List<Long> lineNumbers, RuntimeException cause) {
+        if (cause instanceof DomicileException error && error.isRetryable()) {
+            fatalError.compareAndSet(null, error);
+        }
+        return new BatchResult(0, rejectLines(lineNumbers, cause));
     }
 
     private static List<Rejection> rejectLines(List<Long> lineNumbers, RuntimeException cause) {

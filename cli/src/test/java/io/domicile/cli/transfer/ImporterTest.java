@@ -41,6 +41,11 @@ class ImporterTest {
 
     private final ByteArrayOutputStream errorOutput = new ByteArrayOutputStream();
 
+    private final AtomicLong writtenRecordCount = new AtomicLong();
+
+    /** The value of {@link #writtenRecordCount} at each call of {@link BatchWriter#finishCustomer}. */
+    private final List<Long> recordCountsAtFinish = new CopyOnWriteArrayList<>();
+
     @TempDir
     private Path directory;
 
@@ -161,6 +166,44 @@ class ImporterTest {
 
         assertThat(summary.recordCount()).isOne();
         assertThat(summary.rejectedCount()).isOne();
+        assertThat(recordCountsAtFinish).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1_000, 32_767, 32_768, 140_000})
+    void finishesCustomerOnlyAfterItsLastRecord(int laterRecordCount) throws IOException {
+        String records = IntStream.range(0, laterRecordCount)
+                .mapToObj(index -> LINE.replace(": \"key", ": \"key" + index))
+                .collect(Collectors.joining());
+
+        runImport(LINE_WITH_KEYS + records, _ -> Polling.sleep(Duration.ofMillis(20)));
+
+        assertThat(recordCountsAtFinish).containsExactly(laterRecordCount + 1L);
+    }
+
+    @Test
+    void resumedRunFinishesCustomerWhoseKeysPrecedeCheckpoint() throws IOException {
+        String firstLine = LINE_WITH_KEYS.replace("}", ", \"more_keys\": true}");
+        runImport(firstLine, _ -> {});
+        assertThat(recordCountsAtFinish).isEmpty();
+        runImport(firstLine + LINE_WITH_KEYS, _ -> {});
+        recordCountsAtFinish.clear();
+
+        runImport(firstLine + LINE_WITH_KEYS + LINE, _ -> {});
+
+        assertThat(recordCountsAtFinish).containsExactly(3L);
+    }
+
+    @Test
+    void doesNotFinishCustomerAfterOutage() {
+        assertThatThrownBy(() -> runImport(LINE_WITH_KEYS + LINE, batch -> {
+                    if (!batch.awaitsKeys()) {
+                        throw new DomicileException(ErrorCode.UNAVAILABLE, "no leader");
+                    }
+                }))
+                .hasMessageContaining("no leader");
+
+        assertThat(recordCountsAtFinish).isEmpty();
     }
 
     @Test
@@ -204,6 +247,12 @@ class ImporterTest {
                 @Override
                 void writeBatch(Batch batch) {
                     batchConsumer.accept(batch);
+                    writtenRecordCount.addAndGet(batch.operations().size());
+                }
+
+                @Override
+                void finishCustomer(ImportWindow.Target target) {
+                    recordCountsAtFinish.add(writtenRecordCount.get());
                 }
             };
             new Importer(writer, Thread::startVirtualThread, progress).importLines(input);

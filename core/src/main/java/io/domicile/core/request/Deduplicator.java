@@ -196,7 +196,7 @@ final class Deduplicator {
                         && reader.readRecord(pendingKeysKey, record)
                         && !record.getValue().isEmpty()
                 ? Failures.createUnavailable(
-                        "an import has not stored all idempotency keys of the customer; if it was interrupted, an operator must repeat it")
+                        "an import has not stored all idempotency keys and records of the customer; if it was interrupted, an operator must repeat it")
                 : null;
     }
 

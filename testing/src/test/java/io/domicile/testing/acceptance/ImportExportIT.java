@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
 import io.domicile.client.Operation;
 import io.domicile.client.Part;
 import io.domicile.client.Placement;
@@ -143,6 +144,40 @@ class ImportExportIT {
             sendAdd.accept("new");
             assertThat(client.asBlocking().get(customerId, "balance").value().parseLong())
                     .isOne();
+        }
+    }
+
+    /** The balance follows the first window of the input. */
+    @Test
+    void retryDuringImportTakesEffectAfterLastRecord() throws IOException {
+        String format = "{\"customer\": \"us:waiting\", \"key\": \"%s\", \"value\": \"1000\"%s}";
+        List<String> lines = new ArrayList<>(List.of(format.formatted("a", ", \"idempotency_keys\": [\"old\"]")));
+        IntStream.range(0, 33_000).forEach(index -> lines.add(format.formatted("a" + index, "")));
+        lines.add(format.formatted("balance", ""));
+        Path file = Files.write(directory.resolve("input.jsonl"), lines);
+
+        try (DomicileClient client = CLUSTER.openClient("us-1")) {
+            CompletableFuture<?> importRun = CompletableFuture.runAsync(
+                    () -> CLUSTER.runCommand("import", file.toString()).requireSuccess(), Thread::startVirtualThread);
+            while (true) {
+                boolean hasImportEnded = importRun.isDone();
+                try {
+                    client.asBlocking()
+                            .transact(
+                                    "us:waiting",
+                                    List.of(Operation.add("balance", 100)),
+                                    RequestOptions.withIdempotencyKey("new"));
+                    break;
+                } catch (DomicileException e) {
+                    if (hasImportEnded) {
+                        throw e;
+                    }
+                }
+            }
+            importRun.join();
+
+            assertThat(client.asBlocking().get("us:waiting", "balance").value().parseLong())
+                    .isEqualTo(1_100);
         }
     }
 
