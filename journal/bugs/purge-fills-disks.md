@@ -20,4 +20,4 @@ and a marker in their place would force a copy that needs the same space.
 
 It copied the customer from a peer, beside its old records, even if that filled its disk. The first chunk of such a copy now has the space that it needs, in the optional
 field `purged_space_bytes`. A replica without that space drops the copy, and asks again every 2 s. Its partition's catch-up and the purge wait meanwhile, and its other partitions accept writes.
-The space is checked, not reserved, and a sender of 0.4.0 states none. `replicaThatMissedThePurgeStartsNoCopyThatWouldFillItsDisk` shows it.
+The copy [reserves that space](parallel-purge-copies-fill-disk.md). A sender of 0.4.0 states none. `replicaThatMissedThePurgeStartsNoCopyThatWouldFillItsDisk` shows it.

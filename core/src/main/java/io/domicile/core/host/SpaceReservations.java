@@ -2,7 +2,7 @@ package io.domicile.core.host;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The space on a node's data volume that the running rewrites of all its shards have reserved. It is thread-safe. */
+/** The space on a node's data volume that the running rewrites and copies of purged customers of all its shards have reserved. It is thread-safe. */
 public final class SpaceReservations {
     private final AtomicLong reservedBytes = new AtomicLong();
 

@@ -72,6 +72,9 @@ final class CopyReceiver {
 
     private long importStartMillis;
 
+    /** The disk space that the open import of a purged customer has reserved, or 0. */
+    private long reservedBytes;
+
     /** Keeps the compiler from removing the loads of {@link #prefetchParts}. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
@@ -189,6 +192,7 @@ final class CopyReceiver {
         isErasureDue = false;
         inFlight = null;
         task.cancelTask();
+        releaseSpace();
         if (importing != null) {
             partition.getApplier().discardImport(importing);
             importing = null;
@@ -274,18 +278,32 @@ final class CopyReceiver {
     }
 
     /** On a full disk, only a tombstone or a repair may begin. A customer whose tombstone was requested can have returned since. */
-    private boolean hasSpaceFor(Digest digest, CustomerChunk firstChunk, RecordStore.SortedMutations mutations) {
+    private boolean tryAdmitImport(Digest digest, CustomerChunk firstChunk, RecordStore.SortedMutations mutations) {
         // The records from before the purge keep their space until the copy is complete, so it could neither end nor
         // free any.
-        if (firstChunk.getPurgedSpaceBytes() > Math.max(0, health.getRewriteSpaceBytes())
+        if (firstChunk.getPurgedSpaceBytes() > 0
                 && store.estimateCustomerBytes(digest) > 0
-                && !store.isCustomerDamaged(digest)) {
+                && !store.isCustomerDamaged(digest)
+                && !tryReserveSpace(firstChunk.getPurgedSpaceBytes())) {
             spaceRetryMillis.put(digest, clock.getNowMillis() + SPACE_RETRY_MILLIS);
             return false;
         }
         return (firstChunk.hasHeader() && mutations.getSizeBytes() == 0)
                 || health.hasCapacity()
                 || store.isCustomerDamaged(digest);
+    }
+
+    private boolean tryReserveSpace(long byteCount) {
+        boolean isReserved = byteCount <= health.getRewriteSpaceBytes() && health.tryReserveRewriteSpace(byteCount);
+        reservedBytes += isReserved ? byteCount : 0;
+        return isReserved;
+    }
+
+    private void releaseSpace() {
+        if (reservedBytes > 0) {
+            health.releaseRewriteSpace(reservedBytes);
+            reservedBytes = 0;
+        }
     }
 
     /** Returns false if a tombstone covers the rest of the customer. */
@@ -295,10 +313,11 @@ final class CopyReceiver {
                 partition, sent.peer(), digest, RequestedCustomers.getSequence(sent.request(), answeredCount), chunk);
         boolean accepted = !chunk.getUnavailable()
                 && (digest.equals(importing)
-                        || (hasSpaceFor(digest, chunk, mutations) && beginImport(digest, sent.request(), chunk)))
+                        || (tryAdmitImport(digest, chunk, mutations) && beginImport(digest, sent.request(), chunk)))
                 && partition.getApplier().addToImport(digest, mutations);
         importing = accepted && !chunk.hasHeader() ? digest : null;
         if (importing == null) {
+            releaseSpace();
             answeredCount++;
             queue.removeCustomer(digest);
         }

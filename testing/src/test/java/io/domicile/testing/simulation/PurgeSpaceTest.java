@@ -214,7 +214,6 @@ class PurgeSpaceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Parallel copies count the same free space", withExceptions = KnownBugException.class)
     void replicaThatMissedSeveralPurgesCopiesOnlyAsManyCustomersAsFit() {
         FaultScript.runWithNeighbors(6, SETTINGS, script -> {
             SimulatedNode replica = script.getNode(EU, 2);
@@ -230,7 +229,8 @@ class PurgeSpaceTest {
             replica.release();
             script.runForMillis(60_000);
 
-            KnownBugException.throwIf(!replica.findShard(0).store.hasCapacity(), "the copies have filled the disk");
+            assertThat(replica.findShard(0).store.hasCapacity()).isTrue();
+            assertThat(replica.spaceReservations.getReservedBytes()).isZero();
             assertThat(script.sumCounters(EU, "moves_done")).isEqualTo(script.neighbors.size());
         });
     }
