@@ -22,7 +22,7 @@ class PlantedTransactionBugIT {
 
     @Test
     void findsReadThatIgnoresLock() throws Exception {
-        assertThat(findFailedChecks("core.request.CommandExecutor", "customer.isLockedForReads() &&", "false &&"))
+        assertThat(findFailedChecks("core.request.CommandExecutor", "(customer.isLockedForReads() ||", "(false ||"))
                 .containsExactly(Check.HISTORY);
     }
 

@@ -35,6 +35,7 @@ import java.util.stream.LongStream;
  * either client, so its windows and snapshots continue on other replicas.
  */
 final class FeedConsumer implements FeedCollector.Sender {
+    private static final int MIN_PAUSE_BOUND_MILLIS = 20;
     private static final double DISCARD_PROBABILITY = 0.1;
 
     private static final class RequestException extends RuntimeException {
@@ -53,10 +54,10 @@ final class FeedConsumer implements FeedCollector.Sender {
     private final Topology topology;
     private final SplittableRandom random;
     private final AppliedHistory history;
-    private final int maxPauseMillis;
     private final Map<Digest, FeedCopy> copies = new LinkedHashMap<>();
     private boolean startsWithSnapshot;
     private FeedCursor cursor;
+    private int maxPauseMillis;
     private Failure lastFailure;
     private int outdatedIncarnation = -1;
     private boolean isPaused;
@@ -101,7 +102,11 @@ final class FeedConsumer implements FeedCollector.Sender {
         List<FeedConsumer> consumers = new ArrayList<>();
         for (int jurisdiction = 0; jurisdiction < Scenario.JURISDICTIONS.size(); jurisdiction++) {
             consumers.add(new FeedConsumer(
-                    cluster, jurisdiction, drawChance(random, 0.7), drawLogUniform(random, 20, 5_000), random.split()));
+                    cluster,
+                    jurisdiction,
+                    drawChance(random, 0.7),
+                    drawLogUniform(random, MIN_PAUSE_BOUND_MILLIS, 5_000),
+                    random.split()));
             cluster.environment.events.scheduleMillis(
                     random.nextInt(cluster.scenario.durationMillis() / 2), consumers.getLast()::readNextPage);
         }
@@ -135,6 +140,11 @@ final class FeedConsumer implements FeedCollector.Sender {
 
     void setPaused(boolean paused) {
         isPaused = paused;
+    }
+
+    /** Makes it as fast as the fastest drawn consumer, so that a timeout measures the feed and not this consumer's pauses. */
+    void minimizePauses() {
+        maxPauseMillis = MIN_PAUSE_BOUND_MILLIS;
     }
 
     /** Returns null before the feed is open. */

@@ -263,6 +263,7 @@ final class Simulation {
     }
 
     private static void awaitFeed(Cluster cluster, LivenessChecker liveness, FeedConsumer consumer) {
+        consumer.minimizePauses();
         for (Customer customer : cluster.monitor.customers) {
             List<StoredRecord> records = cluster.monitor.getTracker(customer).getOwner() == consumer.jurisdiction
                     ? liveness.awaitRecords(customer)

@@ -42,7 +42,7 @@ enum TransactionRace {
             new Edit("core.transaction.ControlExecutor", "header.setVersion(header.getVersion() + 1);", "")),
     CLIENT_DIES_AFTER_DECIDE(
             TransactionRace::killClientAfterDecide,
-            new Edit("core.request.CommandExecutor", "customer.isLockedForReads() &&", "false &&"),
+            new Edit("core.request.CommandExecutor", "(customer.isLockedForReads() ||", "(false ||"),
             new Edit("core.request.CommandExecutor", "customer.isLockedForWrites() && !request.hasPart()", "false")),
     DECIDE_ARRIVES_AFTER_DEPARTURE_AND_RETURN(
             TransactionRace::decideAfterReturn,
