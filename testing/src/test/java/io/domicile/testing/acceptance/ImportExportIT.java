@@ -11,6 +11,7 @@ import io.domicile.client.Operation;
 import io.domicile.client.Part;
 import io.domicile.client.Placement;
 import io.domicile.client.RequestOptions;
+import io.domicile.testing.KnownBugException;
 import io.domicile.testing.harness.Marker;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -37,6 +38,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code import} and {@code export} against a cluster. */
 class ImportExportIT {
@@ -178,6 +180,32 @@ class ImportExportIT {
 
             assertThat(client.asBlocking().get("us:waiting", "balance").value().parseLong())
                     .isEqualTo(1_100);
+        }
+    }
+
+    /** The first run has only the lines that an interrupted one has read. */
+    @Test
+    @ExpectedToFail(
+            value = "The repeat writes the records of a served customer again",
+            withExceptions = KnownBugException.class)
+    void repeatedImportKeepsRetryThatFirstRunHasAdmitted() throws IOException {
+        String line =
+                "{\"customer\": \"%s\", \"key\": \"balance\", \"value\": \"1000\", \"idempotency_keys\": [\"old\"]}";
+        List<String> lines = List.of(line.formatted("us:admitted"), line.formatted("us:remaining"));
+        Path file = Files.write(directory.resolve("input.jsonl"), lines.subList(0, 1));
+        CLUSTER.runCommand("import", file.toString()).requireSuccess();
+
+        try (DomicileClient client = CLUSTER.openClient("us-1")) {
+            client.asBlocking()
+                    .transact(
+                            "us:admitted",
+                            List.of(Operation.add("balance", 100)),
+                            RequestOptions.withIdempotencyKey("new"));
+            CLUSTER.runCommand("import", Files.write(file, lines).toString()).requireSuccess();
+
+            long balance =
+                    client.asBlocking().get("us:admitted", "balance").value().parseLong();
+            KnownBugException.checkPromise(() -> assertThat(balance).isEqualTo(1_100));
         }
     }
 

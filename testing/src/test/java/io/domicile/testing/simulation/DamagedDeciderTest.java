@@ -3,6 +3,8 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
@@ -126,6 +128,25 @@ class DamagedDeciderTest {
 
             transfers.script.waitForMove(
                     RegionRecoveryTest.startErasure(transfers.script, EU), MoveState.MOVE_STATE_ERASING);
+            resolvePayerIntent(transfers);
+
+            Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
+            KnownBugException.checkPromise(() -> assertThat(balance).isIn(Optional.empty(), Optional.of(90L)));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Below level 2, a restore stores no mark of a lost decision",
+            withExceptions = KnownBugException.class)
+    void keepsCommittedPartThatInquiresAfterRestoreBeforeFinalize() {
+        Topology topology =
+                ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT, FeatureSet.RELEASE_0_5_LEVEL - 1);
+        TransferScript.run(topology, FaultScript.createCheckpointingSettings(), transfers -> {
+            commitWithoutResolve(transfers);
+            corruptDecision(transfers);
+
+            restoreBalance(transfers, transfers.payee, 10);
             resolvePayerIntent(transfers);
 
             Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
