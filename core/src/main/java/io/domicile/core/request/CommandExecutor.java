@@ -318,6 +318,11 @@ public final class CommandExecutor {
         } else if (!request.isWrite()) {
             return (customer.isLockedForReads() || customer.hasOverdueWrite())
                     && Requests.needsIntactRecords(request.toMessage());
+        } else if (request.hasRestoreRecords()
+                && request.toMessage().getRestoreRecords().getPreviousEpoch() != 0
+                && !customer.isLockedForWrites()) {
+            // A later part of a restore clears nothing, so the decisions that the first has kept may stay open.
+            return false;
         } else if (!request.hasTransaction()
                 && (request.hasRestoreRecords() || Requests.isErase(request.toMessage()))) {
             // The intent and the decisions of a customer without intact records cannot be completed.

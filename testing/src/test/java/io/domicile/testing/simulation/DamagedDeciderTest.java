@@ -3,10 +3,12 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionId;
@@ -87,6 +89,61 @@ class DamagedDeciderTest {
         });
     }
 
+    @Test
+    void keptDecisionDelaysNoLaterPartOfRestore() {
+        TransferScript.run(transfers -> {
+            commitWithoutResolve(transfers);
+            markPayeeDamaged(transfers);
+            Request.Builder restore = PartialTransactionTest.createRestore(transfers.payee, 10);
+            restore.getRestoreRecordsBuilder().setHasMore(true);
+            long epoch = ExpirySteps.sendRequest(transfers.script, restore.build())
+                    .getPlacement()
+                    .getEpoch();
+            restore.getRestoreRecordsBuilder().clearHasMore().setPreviousEpoch(epoch);
+
+            assertThat(ExpirySteps.sendRequest(transfers.script, restore.build()))
+                    .matches(Response::hasPlacement);
+
+            resolvePayerIntent(transfers);
+            assertThat(transfers.findBalance(EU, transfers.payer)).contains(90L);
+            assertThat(transfers.findBalance(EU, transfers.payee)).contains(10L);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The scan for decisions ends among the stored results",
+            withExceptions = KnownBugException.class)
+    void restoreKeepsReadableDecisionBehindManyResults() {
+        TransferScript.run(transfers -> {
+            FaultScript script = transfers.script;
+            script.write(EU, "document", "v".repeat(900_000));
+            Request.Builder readingWrite = TransferScript.createAdd(transfers.payee, 0);
+            readingWrite
+                    .getTransactionBuilder()
+                    .addOperations(script.createPut("document", "").getTransaction().getOperations(0).toBuilder()
+                            .clearValue()
+                            .setType(OperationType.OPERATION_TYPE_GET));
+            for (int index = 0; index < 12; index++) {
+                transfers.call(
+                        EU, transfers.payee, readingWrite.setIdempotencyKey(ByteString.copyFromUtf8("key-" + index)));
+            }
+            commitWithoutResolve(transfers);
+            markPayeeDamaged(transfers);
+
+            restoreBalance(transfers, transfers.payee, 10);
+            resolvePayerIntent(transfers);
+
+            Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
+            if (balance.isEmpty()) {
+                restoreBalance(transfers, transfers.payer, 90);
+            }
+            KnownBugException.throwIf(
+                    balance.isEmpty(), "the payer's committed part is aborted, and the payer is quarantined");
+            assertThat(balance).contains(90L);
+        });
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
     void quarantinesOtherPartThatInquiresAfterRestore(int restoreCount) {
@@ -151,6 +208,24 @@ class DamagedDeciderTest {
 
             Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
             KnownBugException.checkPromise(() -> assertThat(balance).isIn(Optional.empty(), Optional.of(90L)));
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A first part that writes replays without asking the others",
+            withExceptions = KnownBugException.class)
+    void repeatReportsCreditThatRestoreHasDropped() {
+        TransferScript.run(transfers -> {
+            assertThat(transfers.pay(10, "payment").failure()).isNull();
+            transfers.script.runForMillis(5_000);
+            markPayeeDamaged(transfers);
+            restoreBalance(transfers, transfers.payee, 0);
+
+            var repeat = transfers.pay(10, "payment");
+
+            assertThat(transfers.findBalance(EU, transfers.payee)).contains(0L);
+            KnownBugException.checkPromise(() -> assertThat(repeat.failure()).isNotNull());
         });
     }
 
