@@ -6,7 +6,7 @@
 
   <groupId>io.domicile</groupId>
   <artifactId>domicile-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>Domicile, a replicated record store that keeps each customer's data in one jurisdiction.</description>
 

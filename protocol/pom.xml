@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.domicile</groupId>
     <artifactId>domicile-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
 
   <artifactId>domicile-protocol</artifactId>

@@ -27,8 +27,11 @@ public record FeatureSet(
     /** Level 2 adds the entries, messages and files that release 0.4.0 cannot read. */
     public static final int RELEASE_0_5_LEVEL = 2;
 
+    /** Level 3 adds the entries, messages and files that release 0.5.0 cannot read. */
+    public static final int RELEASE_0_6_LEVEL = 3;
+
     /** The highest level of this release, at which a new cluster starts. */
-    public static final FeatureSet HIGHEST = new FeatureSet(RELEASE_0_5_LEVEL, List.of());
+    public static final FeatureSet HIGHEST = new FeatureSet(RELEASE_0_6_LEVEL, List.of());
 
     public FeatureSet {
         jurisdictions = jurisdictions == null ? List.of() : List.copyOf(jurisdictions);

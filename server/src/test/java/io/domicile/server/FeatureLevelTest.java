@@ -60,7 +60,7 @@ class FeatureLevelTest extends ClusterFixture {
         waitUntilHealthy();
         assertThat(parseBody(200, nodes.sendRequest("eu-operator", "GET", "/v1/status", ""))
                         .findValuesAsText("supported_level"))
-                .containsExactly("2", "2", "2");
+                .containsExactly("3", "3", "3");
         assertThat(readFeatures(NODE).required())
                 .as("on an empty disk with the first topology file")
                 .isEqualTo(LEVEL_1);

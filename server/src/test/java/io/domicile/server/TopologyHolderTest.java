@@ -78,7 +78,7 @@ class TopologyHolderTest {
                     .join();
         }
 
-        assertThat(file).content().contains("\"format_version\":4");
+        assertThat(file).content().contains("\"format_version\":5");
         assertThat(openHolder(initial)
                         .getTopology()
                         .jurisdictions()
@@ -258,8 +258,8 @@ class TopologyHolderTest {
 
     @Test
     void refusesAnotherFormatVersionAndADamagedFile() throws IOException {
-        Files.writeString(directory.resolve("topology.json"), "{\"format_version\":5, \"maps\": []}");
-        assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("has format_version 5");
+        Files.writeString(directory.resolve("topology.json"), "{\"format_version\":6, \"maps\": []}");
+        assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("has format_version 6");
 
         Files.writeString(directory.resolve("topology.json"), "{\"format_ver");
         assertThatThrownBy(() -> openHolder(initial)).hasMessageContaining("is damaged");

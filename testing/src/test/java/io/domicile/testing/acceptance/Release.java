@@ -24,7 +24,8 @@ record Release(String commit, boolean hasSharedLog) {
     static final Release THIRD = new Release("e249f43ed068b7158395c5b758c5304999fa0534", true);
     static final Release FOURTH = new Release("7ccbac39c3a8b1066220c6349ababdd3320cb971", true);
     static final Release FIFTH = new Release("a02a399a87b7c586212a5e650552fe34c75775f2", true);
-    static final List<Release> ALL = List.of(FIRST, SECOND, THIRD, FOURTH, FIFTH);
+    static final Release SIXTH = new Release("7cd912c43680ec66a5bd2681067f46dbf9429ea7", true);
+    static final List<Release> ALL = List.of(FIRST, SECOND, THIRD, FOURTH, FIFTH, SIXTH);
 
     /** In a release without {@code --shards}, each of the nine nodes gets a ninth of the cores as shards. */
     private static final String JAVA_OPTIONS =

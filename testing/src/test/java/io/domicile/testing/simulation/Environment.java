@@ -27,6 +27,9 @@ final class Environment {
     /** The million seeds from here on are like the first ones, in a cluster that has not run {@code upgrade finalize}. */
     static final long FIRST_UNFINALIZED_SEED = 2_000_001;
 
+    /** The unfinalized seeds from here on run at the level of release 0.5.0, and the earlier ones at that of 0.4.0. */
+    static final long FIRST_PREVIOUS_LEVEL_SEED = 2_500_001;
+
     /** From here on, each seed is a {@link LedgerSimulation}. */
     static final long FIRST_LEDGER_SEED = 3_000_001;
 
@@ -59,7 +62,10 @@ final class Environment {
     }
 
     int getFeatureLevel() {
-        return FeatureSet.HIGHEST.level() - (seed >= FIRST_UNFINALIZED_SEED ? 1 : 0);
+        if (seed < FIRST_UNFINALIZED_SEED) {
+            return FeatureSet.HIGHEST.level();
+        }
+        return seed < FIRST_PREVIOUS_LEVEL_SEED ? FeatureSet.ADDED_JURISDICTIONS_LEVEL : FeatureSet.RELEASE_0_5_LEVEL;
     }
 
     /** Returns whether this run has a feature that the share {@code probability} of the other than combined seeds has. */

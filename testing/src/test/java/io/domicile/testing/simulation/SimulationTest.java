@@ -31,6 +31,7 @@ class SimulationTest {
     @Test
     void passesSeedsBeforeTheUpgradeIsFinalized() {
         assertSeedsPass(Environment.FIRST_UNFINALIZED_SEED, UNFINALIZED_SEED_COUNT);
+        assertSeedsPass(Environment.FIRST_PREVIOUS_LEVEL_SEED, UNFINALIZED_SEED_COUNT);
     }
 
     @Test
