@@ -131,6 +131,8 @@ final class OperatorCommands {
                 .setIndexLimitBytes(store.getIndexLimitBytes())
                 .setDiskFull(health.isDiskFull())
                 .setSlow(health.isSlow())
+                .setUtilizationPercent(health.getUtilizationPercent())
+                .setQueueDelayMillis(health.getQueueDelayMillis())
                 .setAwaitsFoundingConfirmation(bootstrap.awaitsOperator())
                 .setRecovery(recovery.getStatus().toBuilder()
                         .addAllUnlistedBackupNames(driver.getBackupInbox().listUnlistedNames()))

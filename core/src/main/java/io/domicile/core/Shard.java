@@ -272,9 +272,15 @@ public final class Shard {
         }
     }
 
-    /** Reports the share of recent time that the shard's thread needed, by which survivors share a takeover. */
-    public void setUtilization(int percent) {
-        components.heartbeats.setUtilization(percent);
+    /**
+     * Reports the load by which leaders are placed.
+     *
+     * @param utilizationPercent the share of the shard's capacity that its load has recently taken
+     * @param queueDelayMillis the longest time for which a request has been waiting for the loop
+     */
+    public void setLoad(int utilizationPercent, long queueDelayMillis) {
+        components.health.setLoad(utilizationPercent, queueDelayMillis);
+        components.heartbeats.setUtilization(utilizationPercent);
     }
 
     /** Sets how long the process has run before {@link #start}. Leaders send a shard that started slowly its backlog faster. */

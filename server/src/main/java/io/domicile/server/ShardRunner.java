@@ -328,7 +328,7 @@ final class ShardRunner implements ShardInput {
         long nowNanos = System.nanoTime();
         int utilizationPercent = meter.sampleUtilization(nowNanos);
         connections.tick(utilizationPercent);
-        shard.setUtilization(utilizationPercent);
+        shard.setLoad(utilizationPercent, connections.getQueueDelayMillis());
         meter.setSpinNanos(EventLoops.getSpinNanos());
         EventLoops.setSpinning(
                 spinPolicy.shouldSpin(nowNanos, shard.countOperations() - connections.getGatewayRequestCount()));

@@ -58,6 +58,8 @@ public final class ShardHealth {
     private boolean hasCheckpointHeadroom;
     private long startupMillis;
     private long maxLogBytes = Long.MAX_VALUE;
+    private int utilizationPercent;
+    private long queueDelayMillis;
     private boolean busy;
     private boolean slow;
     private boolean shuttingDown;
@@ -231,6 +233,21 @@ public final class ShardHealth {
             sampleStartMillis = nowMillis;
             sampledRequestCount = requestCount;
         }
+    }
+
+    public void setLoad(int newUtilizationPercent, long newQueueDelayMillis) {
+        utilizationPercent = newUtilizationPercent;
+        queueDelayMillis = newQueueDelayMillis;
+    }
+
+    /** Returns the share of the shard's capacity that its load has recently taken. */
+    public int getUtilizationPercent() {
+        return utilizationPercent;
+    }
+
+    /** Returns the longest time for which a request had been waiting for the loop at the last tick. */
+    public long getQueueDelayMillis() {
+        return queueDelayMillis;
     }
 
     /** Returns whether the loop or the disk has recently been far slower than that of a peer, or the store hangs. The shard stays healthy. */

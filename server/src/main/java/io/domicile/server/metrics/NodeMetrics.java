@@ -232,6 +232,12 @@ public final class NodeMetrics {
         Gauge slow = createGauge("domicile_shard_slow", "1 while the shard avoids leading groups because it is slow")
                 .labelNames("shard")
                 .register(current);
+        Gauge utilization = createGauge("domicile_shard_utilization", "Share of the shard's capacity that its load takes")
+                .labelNames("shard")
+                .register(current);
+        Gauge queueDelay = createGauge("domicile_shard_queue_delay_seconds", "Longest wait of a request for the shard's loop")
+                .labelNames("shard")
+                .register(current);
         Gauge backupLag = createGauge(
                         "domicile_backup_lag_seconds", "Age of the oldest restore point of the backup agents")
                 .labelNames("shard")
@@ -274,6 +280,8 @@ public final class NodeMetrics {
                                 .max()
                                 .orElse(0));
                 slow.labelValues(shard).set(status.getSlow() ? 1 : 0);
+                utilization.labelValues(shard).set(status.getUtilizationPercent() / 100.0);
+                queueDelay.labelValues(shard).set((double) status.getQueueDelayMillis() / 1e3);
                 debt.labelValues(shard, "checkpoint").set(status.getCheckpointDebt());
                 debt.labelValues(shard, "cleaning").set(status.getCleaningDebt());
                 status.getCountersMap()

@@ -33,21 +33,13 @@ public final class ShardMeter {
     /** Reading a thread's CPU time is a system call, so only one of this many cycles is timed. */
     static final int SAMPLE_INTERVAL = 7;
 
-    private static final long UTILIZATION_SAMPLE_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
-
-    /** What a saturated loop spends on sockets and timers. One with spare time spends more, on shorter cycles or spinning. */
-    private static final int MIN_OVERHEAD_PERCENT = 20;
-
     private final LongSupplier cpuClock;
     private final StepTimer stepTimer;
+    private final UtilizationMeter utilization;
     private final WriteStageTimer writeStageTimer = new WriteStageTimer();
     private final AtomicLongArray commitCounts = new AtomicLongArray(BUCKET_BOUNDS_MICROS.length);
-    private long utilizationStartNanos = System.nanoTime();
-    private long utilizationStartCpuNanos;
-    private long workNanos;
     private long spinNanos;
     private long totalCpuNanos;
-    private int utilizationPercent;
     private long cycleCount;
     private long phaseStartCpuNanos;
     private long requestCpuNanos;
@@ -63,6 +55,7 @@ public final class ShardMeter {
     ShardMeter(LongSupplier cpuClock) {
         this.cpuClock = cpuClock;
         stepTimer = new StepTimer(cpuClock);
+        utilization = new UtilizationMeter(cpuClock, ProcessMeter::readCoreWaitNanosOfCurrentThread, System.nanoTime());
     }
 
     public StepTimer getStepTimer() {
@@ -99,22 +92,12 @@ public final class ShardMeter {
 
     /** Adds time that elapsed in the shard's own code. */
     public void recordWork(long elapsedNanos) {
-        workNanos += elapsedNanos;
+        utilization.recordWork(elapsedNanos);
     }
 
-    /** Returns the percentage of the last complete sample period that the shard's thread needed. */
+    /** Returns the percentage of the shard's capacity that its load has recently taken. */
     public int sampleUtilization(long nowNanos) {
-        long elapsedNanos = nowNanos - utilizationStartNanos;
-        if (elapsedNanos >= UTILIZATION_SAMPLE_NANOS) {
-            long cpuNanos = cpuClock.getAsLong();
-            long runningPercent = 100 * (cpuNanos - utilizationStartCpuNanos) / elapsedNanos;
-            utilizationPercent =
-                    Math.clamp(Math.min(runningPercent, 100 * workNanos / elapsedNanos + MIN_OVERHEAD_PERCENT), 0, 100);
-            workNanos = 0;
-            utilizationStartNanos = nowNanos;
-            utilizationStartCpuNanos = cpuNanos;
-        }
-        return utilizationPercent;
+        return utilization.samplePercent(nowNanos);
     }
 
     /** The only method that another thread than the shard's may call. */

@@ -263,6 +263,11 @@ final class ClientSession implements ConnectionListener {
         return closed;
     }
 
+    /** Returns how long the waiting requests have waited for the loop, or 0 if they wait for the client to read. */
+    long getQueueDelayMillis(long nowMillis) {
+        return hasBacklog && !closed && canWrite() ? clientClock.getDelayMillis(nowMillis) : 0;
+    }
+
     private void updateWindow(long nowMillis) {
         ticksWithoutBacklog = hasBacklog ? 0 : Math.min(ticksWithoutBacklog + 1, DRAINED_TICKS);
         boolean isDrained = ticksWithoutBacklog == DRAINED_TICKS;
@@ -270,8 +275,7 @@ final class ClientSession implements ConnectionListener {
             clientClock.markDrained(previousTickMillis);
         }
         previousTickMillis = nowMillis;
-        long delayMillis = hasBacklog ? clientClock.getDelayMillis(nowMillis) : 0;
-        if (canWrite() && window.updateWindow(nowMillis, startedCallId, delayMillis, isDrained)) {
+        if (canWrite() && window.updateWindow(nowMillis, startedCallId, getQueueDelayMillis(nowMillis), isDrained)) {
             connection.send(ResponseFrame.newBuilder()
                     .setMaxCallId(window.getMaxCallId())
                     .build());

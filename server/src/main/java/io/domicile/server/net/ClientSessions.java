@@ -61,6 +61,7 @@ final class ClientSessions {
     private long requestCount;
     private long gatewayRequestCount;
     private long exhaustedSliceCount;
+    private long queueDelayMillis;
 
     /** The total time during which requests waited for a later slice. */
     private long backlogNanos;
@@ -123,9 +124,15 @@ final class ClientSessions {
         long nowNanos = System.nanoTime();
         long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
         int intervalMicros = frameIntervalPolicy.updateInterval(nowNanos, utilizationPercent);
+        queueDelayMillis = 0;
         for (int index = 0; index < sessions.size(); index++) {
             sessions.get(index).tick(nowMillis, intervalMicros);
+            queueDelayMillis = Math.max(queueDelayMillis, sessions.get(index).getQueueDelayMillis(nowMillis));
         }
+    }
+
+    long getQueueDelayMillis() {
+        return queueDelayMillis;
     }
 
     int countConnections() {

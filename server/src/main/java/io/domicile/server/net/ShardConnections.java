@@ -86,6 +86,11 @@ public final class ShardConnections implements Network {
         return clients.getGatewayRequestCount();
     }
 
+    /** Returns the longest time for which a client's requests have waited for the loop, as of the last tick. */
+    public long getQueueDelayMillis() {
+        return clients.getQueueDelayMillis();
+    }
+
     /** Writes everything that was sent since the last call, with one socket flush per connection. */
     public void flush() {
         peers.flush();

@@ -161,7 +161,7 @@ final class SimulatedShard implements Network {
     }
 
     void setUtilization(int percent) {
-        execute(() -> shard.setUtilization(percent));
+        execute(() -> shard.setLoad(percent, 0));
     }
 
     boolean isIsolated() {
