@@ -232,10 +232,12 @@ public final class NodeMetrics {
         Gauge slow = createGauge("domicile_shard_slow", "1 while the shard avoids leading groups because it is slow")
                 .labelNames("shard")
                 .register(current);
-        Gauge utilization = createGauge("domicile_shard_utilization", "Share of the shard's capacity that its load takes")
+        Gauge utilization = createGauge(
+                        "domicile_shard_utilization", "Share of the shard's capacity that its load takes")
                 .labelNames("shard")
                 .register(current);
-        Gauge queueDelay = createGauge("domicile_shard_queue_delay_seconds", "Longest wait of a request for the shard's loop")
+        Gauge queueDelay = createGauge(
+                        "domicile_shard_queue_delay_seconds", "Longest wait of a request for the shard's loop")
                 .labelNames("shard")
                 .register(current);
         Gauge backupLag = createGauge(
