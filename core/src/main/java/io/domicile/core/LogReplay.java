@@ -2,9 +2,9 @@ package io.domicile.core;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
-import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.peer.Peers;
 import io.domicile.core.peer.Session;
+import io.domicile.core.replica.ReplicaLifecycle;
 import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.SteadyClock;

@@ -1,16 +1,16 @@
 package io.domicile.core;
 
 import io.domicile.core.move.MoveDriver;
-import io.domicile.core.partition.Bootstrap;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.HolderRegistry;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.Partitions;
 import io.domicile.core.recovery.RecoveryCoordinator;
+import io.domicile.core.replica.Bootstrap;
+import io.domicile.core.replica.HolderRegistry;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.replica.Partitions;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.wire.FailureCode;

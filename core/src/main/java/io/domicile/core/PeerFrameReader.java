@@ -4,8 +4,8 @@ import static io.domicile.protocol.codec.ProtoReader.FIXED64;
 import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
 import static io.domicile.protocol.codec.ProtoReader.VARINT;
 
-import io.domicile.core.partition.PartitionEntry;
 import io.domicile.core.peer.PeerMessageView;
+import io.domicile.core.state.PartitionEntry;
 import io.domicile.protocol.codec.MalformedMessageException;
 import io.domicile.protocol.codec.MutationCursor;
 import io.domicile.protocol.codec.ProtoReader;

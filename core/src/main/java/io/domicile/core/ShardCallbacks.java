@@ -1,10 +1,10 @@
 package io.domicile.core;
 
 import io.domicile.core.lease.Heartbeats;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.PartitionListener;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.replica.PartitionListener;
 import io.domicile.core.runtime.RecoveryIdentity;
 import io.domicile.core.time.MedianClock;
 import io.domicile.protocol.Digest;

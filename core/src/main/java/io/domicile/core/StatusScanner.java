@@ -1,11 +1,11 @@
 package io.domicile.core;
 
 import io.domicile.core.move.MoveDriver;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.Partitions;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.replica.Partitions;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;

@@ -3,7 +3,7 @@ package io.domicile.core;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardIdentity;
-import io.domicile.core.partition.Partitions;
+import io.domicile.core.replica.Partitions;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;

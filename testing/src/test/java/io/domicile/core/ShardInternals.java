@@ -1,6 +1,6 @@
 package io.domicile.core;
 
-import io.domicile.core.partition.Partition;
+import io.domicile.core.replica.Partition;
 import io.domicile.protocol.Digest;
 
 /** Gives scripted tests the parts of a shard that no request exposes. */

@@ -3,7 +3,7 @@ package io.domicile.cli.backup;
 import io.domicile.cli.connection.BackupClient;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.directory.CredentialFiles;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupCustomer;

@@ -11,7 +11,7 @@ import io.domicile.client.ErrorCode;
 import io.domicile.client.OperatorCalls;
 import io.domicile.core.backup.BackupStates;
 import io.domicile.core.backup.RestoreAudit;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.HybridTimes;
 import io.domicile.protocol.Requests;

@@ -1,7 +1,7 @@
 package io.domicile.core.backup;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.BackupCustomer;

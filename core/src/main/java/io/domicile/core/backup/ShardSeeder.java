@@ -3,7 +3,7 @@ package io.domicile.core.backup;
 import io.domicile.core.customer.HoldLists;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.core.transaction.LinkReader;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;

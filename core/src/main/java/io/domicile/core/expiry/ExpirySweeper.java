@@ -1,17 +1,17 @@
 package io.domicile.core.expiry;
 
 import com.google.protobuf.ByteString;
-import io.domicile.core.partition.Completion;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.OwnedCustomer;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.RoutedTask;
-import io.domicile.core.partition.Router;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.routing.OwnedCustomer;
+import io.domicile.core.routing.RoutedTask;
+import io.domicile.core.routing.Router;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.WorkClass;
+import io.domicile.core.state.Completion;
+import io.domicile.core.state.Customers;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.MedianClock;
 import io.domicile.core.transaction.ErasedLinks;

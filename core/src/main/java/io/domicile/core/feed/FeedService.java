@@ -1,19 +1,19 @@
 package io.domicile.core.feed;
 
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.BackupHolders;
-import io.domicile.core.partition.ClosedTimes;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.Partitions;
-import io.domicile.core.partition.RecordLoad;
-import io.domicile.core.partition.TickProposer;
 import io.domicile.core.peer.Session;
+import io.domicile.core.replica.BackupHolders;
+import io.domicile.core.replica.ClosedTimes;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.replica.Partitions;
+import io.domicile.core.replica.TickProposer;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;
+import io.domicile.core.state.Customers;
+import io.domicile.core.state.RecordLoad;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;

@@ -2,8 +2,8 @@ package io.domicile.core.feed;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.Damage;
+import io.domicile.core.state.Customers;
+import io.domicile.core.state.Damage;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.HeaderView;

@@ -1,10 +1,10 @@
 package io.domicile.core.feed;
 
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.RecentChanges;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.state.Customers;
+import io.domicile.core.state.RecentChanges;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.ChangePage;

@@ -1,10 +1,10 @@
 package io.domicile.core.listing;
 
 import io.domicile.core.lease.Heartbeats;
-import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.replica.Partition;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.PeerMessage;
 import io.domicile.protocol.wire.ReadIndex;

@@ -1,7 +1,7 @@
 package io.domicile.core.merge;
 
-import io.domicile.core.partition.Customers;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.wire.CopyRequest;
 import io.domicile.storage.RecordStore.IndexEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,9 +1,9 @@
 package io.domicile.core.merge;
 
-import io.domicile.core.partition.Checkpointer;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.replica.Checkpointer;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.replica.Partitions;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ProtoWriter;

@@ -1,7 +1,7 @@
 package io.domicile.core.merge;
 
-import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.replica.Partition;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LoopScheduler;

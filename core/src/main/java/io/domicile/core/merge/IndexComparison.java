@@ -1,7 +1,7 @@
 package io.domicile.core.merge;
 
-import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.replica.Partition;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Digest;

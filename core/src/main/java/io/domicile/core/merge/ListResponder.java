@@ -1,9 +1,9 @@
 package io.domicile.core.merge;
 
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.replica.Partition;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;

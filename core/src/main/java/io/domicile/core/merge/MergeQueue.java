@@ -1,8 +1,8 @@
 package io.domicile.core.merge;
 
-import io.domicile.core.partition.Checkpointer;
-import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.replica.Checkpointer;
+import io.domicile.core.replica.Partition;
 import io.domicile.core.runtime.Counter;
 import io.domicile.protocol.wire.ListReply;
 import io.domicile.storage.schedule.BackgroundWork;

@@ -1,8 +1,8 @@
 package io.domicile.core.merge;
 
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.Partition;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.storage.RecordStore.IndexEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

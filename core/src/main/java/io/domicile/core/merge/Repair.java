@@ -1,17 +1,17 @@
 package io.domicile.core.merge;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.partition.Checkpointer;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.Damage;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.RemoteReplica;
+import io.domicile.core.replica.Checkpointer;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.replica.Partitions;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.state.Customers;
+import io.domicile.core.state.Damage;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerChunk;

@@ -1,6 +1,6 @@
 package io.domicile.core.merge;
 
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CopyRequest;
 import io.domicile.protocol.wire.CopyRequestOrBuilder;

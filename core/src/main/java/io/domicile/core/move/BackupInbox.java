@@ -1,9 +1,9 @@
 package io.domicile.core.move;
 
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.state.Customers;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.FeatureSet;

@@ -3,7 +3,7 @@ package io.domicile.core.move;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.host.Network;
 import io.domicile.core.host.Network.BorderLane;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;

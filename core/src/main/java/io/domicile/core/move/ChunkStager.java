@@ -2,13 +2,13 @@ package io.domicile.core.move;
 
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.ShardHealth;
+import io.domicile.core.state.Customers;
 import io.domicile.core.stream.Batches;
 import io.domicile.core.stream.StreamSender;
 import io.domicile.protocol.Deadlines;

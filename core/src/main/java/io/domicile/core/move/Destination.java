@@ -1,12 +1,12 @@
 package io.domicile.core.move;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.partition.Completion;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Floors;
+import io.domicile.core.state.Completion;
+import io.domicile.core.state.Customers;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Quarantine;

@@ -1,9 +1,9 @@
 package io.domicile.core.move;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.partition.Completion;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Floors;
+import io.domicile.core.state.Completion;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.protocol.Topology;

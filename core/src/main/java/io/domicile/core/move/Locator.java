@@ -2,9 +2,9 @@ package io.domicile.core.move;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.state.Customers;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
 import io.domicile.core.transaction.AuditExecutor;

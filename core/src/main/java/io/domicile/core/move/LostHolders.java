@@ -1,9 +1,9 @@
 package io.domicile.core.move;
 
-import io.domicile.core.partition.BackupHolders;
-import io.domicile.core.partition.Partition;
 import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.replica.BackupHolders;
+import io.domicile.core.replica.Partition;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.Topology;

@@ -2,11 +2,11 @@ package io.domicile.core.move;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.Completion;
-import io.domicile.core.partition.Export;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.state.Completion;
+import io.domicile.core.state.Export;
 import io.domicile.core.stream.ReadAhead;
 import io.domicile.core.stream.StreamSender;
 import io.domicile.core.time.LocalClock;

@@ -1,6 +1,6 @@
 package io.domicile.core.move;
 
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.transaction.TransactionKeys;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.RecordView;

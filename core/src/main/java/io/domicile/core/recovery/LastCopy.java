@@ -1,7 +1,7 @@
 package io.domicile.core.recovery;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Residence;
 import java.util.List;

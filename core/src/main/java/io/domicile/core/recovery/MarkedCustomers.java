@@ -1,7 +1,7 @@
 package io.domicile.core.recovery;
 
-import io.domicile.core.partition.LossMarks;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.state.LossMarks;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;

@@ -1,15 +1,15 @@
 package io.domicile.core.recovery;
 
-import io.domicile.core.partition.DeferredCutovers;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.Partitions;
-import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.replica.Partitions;
+import io.domicile.core.replica.ReplicaLifecycle;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.state.DeferredCutovers;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Holder;

@@ -2,8 +2,8 @@ package io.domicile.core.recovery;
 
 import io.domicile.core.customer.HoldLists;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.partition.Customers;
 import io.domicile.core.request.HoldCommands;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;

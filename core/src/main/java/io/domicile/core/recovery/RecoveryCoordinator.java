@@ -1,15 +1,15 @@
 package io.domicile.core.recovery;
 
 import io.domicile.core.move.Border;
-import io.domicile.core.partition.HolderDisk;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.Partitions;
-import io.domicile.core.partition.ReplicaLifecycle;
 import io.domicile.core.peer.Session;
 import io.domicile.core.peer.Witnesses;
 import io.domicile.core.raft.GroupRestart;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.replica.HolderDisk;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.replica.Partitions;
+import io.domicile.core.replica.ReplicaLifecycle;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.Incarnations;

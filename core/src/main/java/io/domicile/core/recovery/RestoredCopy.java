@@ -1,8 +1,8 @@
 package io.domicile.core.recovery;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.Floors;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;

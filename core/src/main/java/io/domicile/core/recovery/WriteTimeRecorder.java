@@ -1,7 +1,7 @@
 package io.domicile.core.recovery;
 
-import io.domicile.core.partition.Partition;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.replica.Partition;
 import io.domicile.core.runtime.Incarnations;
 import java.util.HashMap;
 import java.util.HashSet;

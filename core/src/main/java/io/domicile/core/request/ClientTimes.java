@@ -1,6 +1,6 @@
 package io.domicile.core.request;
 
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.HybridClock;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Response;

@@ -2,7 +2,7 @@ package io.domicile.core.request;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Creation;

@@ -2,8 +2,8 @@ package io.domicile.core.request;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Requests;

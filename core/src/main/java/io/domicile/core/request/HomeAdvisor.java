@@ -2,7 +2,7 @@ package io.domicile.core.request;
 
 import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.codec.RequestView;

@@ -2,7 +2,7 @@ package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.FailureCode;

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.ResultPage;

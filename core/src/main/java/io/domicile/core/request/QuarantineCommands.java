@@ -1,7 +1,7 @@
 package io.domicile.core.request;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Change;

@@ -5,7 +5,7 @@ import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.core.feed.CustomerChangeReader;
 import io.domicile.core.host.Responder;
 import io.domicile.core.move.MoveDriver;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.codec.ProtoWriter;

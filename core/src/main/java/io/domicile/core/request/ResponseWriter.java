@@ -1,9 +1,9 @@
 package io.domicile.core.request;
 
 import io.domicile.core.host.Responder;
-import io.domicile.core.partition.Completion;
-import io.domicile.core.partition.Customers;
 import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.state.Completion;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Placement;

@@ -1,7 +1,7 @@
 package io.domicile.core.residence;
 
 import io.domicile.core.listing.ReadIndexes;
-import io.domicile.core.partition.Partition;
+import io.domicile.core.replica.Partition;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;

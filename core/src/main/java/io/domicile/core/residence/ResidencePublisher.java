@@ -1,16 +1,16 @@
 package io.domicile.core.residence;
 
 import io.domicile.core.listing.ReadIndexes;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.Partitions;
 import io.domicile.core.peer.Session;
 import io.domicile.core.raft.HolderSet;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.replica.Partitions;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.state.Customers;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.DigestFilter;

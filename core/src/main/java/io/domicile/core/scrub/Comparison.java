@@ -2,13 +2,13 @@ package io.domicile.core.scrub;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.Positions;
-import io.domicile.core.partition.ContentHash;
-import io.domicile.core.partition.Customers;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.state.ContentHash;
+import io.domicile.core.state.Customers;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHash;

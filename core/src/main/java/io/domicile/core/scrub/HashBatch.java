@@ -2,11 +2,11 @@ package io.domicile.core.scrub;
 
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.merge.Positions;
-import io.domicile.core.partition.ContentHash;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.RecordLoad;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;
+import io.domicile.core.state.ContentHash;
+import io.domicile.core.state.Customers;
+import io.domicile.core.state.RecordLoad;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.CustomerHash;
 import io.domicile.protocol.wire.HashReply;

@@ -1,9 +1,9 @@
 package io.domicile.core.scrub;
 
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.Customers;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.runtime.LoopScheduler;
+import io.domicile.core.state.Customers;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.HashRequest;
 import io.domicile.protocol.wire.PeerMessage;

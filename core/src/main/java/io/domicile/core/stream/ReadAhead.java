@@ -1,6 +1,6 @@
 package io.domicile.core.stream;
 
-import io.domicile.core.partition.RecordLoad;
+import io.domicile.core.state.RecordLoad;
 import io.domicile.core.time.LocalClock;
 import io.domicile.storage.RecordStore;
 import java.util.function.LongConsumer;

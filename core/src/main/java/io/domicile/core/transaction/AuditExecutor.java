@@ -1,10 +1,10 @@
 package io.domicile.core.transaction;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.LossMarks;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Incarnations;
+import io.domicile.core.state.Customers;
+import io.domicile.core.state.LossMarks;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.Change;

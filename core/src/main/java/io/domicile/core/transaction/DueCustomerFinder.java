@@ -1,11 +1,11 @@
 package io.domicile.core.transaction;
 
-import io.domicile.core.partition.Customers;
-import io.domicile.core.partition.DueWork;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.Partitions;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.replica.Partitions;
+import io.domicile.core.state.Customers;
+import io.domicile.core.state.DueWork;
 import io.domicile.core.transaction.WorkAgent.DueCustomer;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Work;

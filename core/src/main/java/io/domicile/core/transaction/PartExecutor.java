@@ -1,7 +1,7 @@
 package io.domicile.core.transaction;
 
-import io.domicile.core.partition.LargePartLimiter;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.LargePartLimiter;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;

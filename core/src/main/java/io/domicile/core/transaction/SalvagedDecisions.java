@@ -1,7 +1,7 @@
 package io.domicile.core.transaction;
 
 import com.google.protobuf.ByteString;
-import io.domicile.core.partition.OwnedCustomer;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.StoredRecord;

@@ -3,7 +3,7 @@ package io.domicile.testing.simulation;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.wire.CommittedPart;

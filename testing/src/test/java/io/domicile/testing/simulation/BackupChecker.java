@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.backup.BackupException;
 import io.domicile.core.backup.BackupStates;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;

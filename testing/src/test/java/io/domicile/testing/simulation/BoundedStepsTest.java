@@ -22,7 +22,7 @@ class BoundedStepsTest {
     @Test
     void findsPlantedLoopAndLibraryCall() throws IOException, ReflectiveOperationException {
         List<Edit> edits = List.of(
-                new Edit("core.partition.Purger", "count < STEP_OWNER_COUNT &&", ""),
+                new Edit("core.replica.Purger", "count < STEP_OWNER_COUNT &&", ""),
                 new Edit(
                         "core.OperatorCommands",
                         "store.getCustomerCount()",

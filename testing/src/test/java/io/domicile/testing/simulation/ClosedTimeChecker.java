@@ -1,7 +1,7 @@
 package io.domicile.testing.simulation;
 
 import io.domicile.core.ShardInternals;
-import io.domicile.core.partition.Partition;
+import io.domicile.core.replica.Partition;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;

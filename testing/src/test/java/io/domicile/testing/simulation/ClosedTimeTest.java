@@ -6,9 +6,9 @@ import static io.domicile.testing.simulation.WorkChanges.proposeWork;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.domicile.core.partition.ClosedTimes.Frontier;
-import io.domicile.core.partition.TickProposer;
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.replica.ClosedTimes.Frontier;
+import io.domicile.core.replica.TickProposer;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Intent;
 import io.domicile.protocol.wire.Work;
@@ -28,14 +28,13 @@ class ClosedTimeTest {
     private static final int READER_REGION = 2;
 
     static final List<Edit> RESOLVED_TIME_BUGS = List.of(
+            new Edit("core.replica.TickProposer", "partition.getLogs().findFirstPendingTime(group)", "Long.MAX_VALUE"),
             new Edit(
-                    "core.partition.TickProposer", "partition.getLogs().findFirstPendingTime(group)", "Long.MAX_VALUE"),
-            new Edit(
-                    "core.partition.TickProposer",
+                    "core.replica.TickProposer",
                     "partition.getDueWork().getOldestPrepareTime(group.getHome())",
                     "Long.MAX_VALUE"),
             new Edit(
-                    "core.partition.ClosedTimes",
+                    "core.replica.ClosedTimes",
                     "Math.min(resolvedTime, ticks.resolvedTime)",
                     "Math.min(resolvedTime, ticks.pendingTicks.isEmpty() ? ticks.resolvedTime"
                             + " : ticks.pendingTicks.getLast().tick().getResolvedTime())"));

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
@@ -35,15 +35,14 @@ class CommitTimeTest {
         TAKEOVER(
                 CommitTimeTest::stopLeader,
                 new Edit(
-                        "core.partition.GroupStorage",
+                        "core.replica.GroupStorage",
                         "hybridClock.observeTime(appended.getCommitTime());",
                         "if (identity.home() == identity.localReplica().region()) hybridClock.observeTime(appended.getCommitTime());")),
         RESTART(
                 CommitTimeTest::restartNodes,
-                new Edit("core.partition.GroupStorage", "hybridClock.observeTime(entry.getCommitTime());", "")),
+                new Edit("core.replica.GroupStorage", "hybridClock.observeTime(entry.getCommitTime());", "")),
         RESTART_AFTER_CHECKPOINT(
-                CommitTimeTest::restartNodes,
-                new Edit("core.partition.Checkpointer", "hybridClock.persistTime();", "")),
+                CommitTimeTest::restartNodes, new Edit("core.replica.Checkpointer", "hybridClock.persistTime();", "")),
         MERGE(CommitTimeTest::rebuildLeader, new Edit("core.merge.Merge", "firstPage.getHybridTime()", "0")),
         REHOME_BY_COPY(
                 CommitTimeTest::rehomeAcrossCutLink,
@@ -54,7 +53,7 @@ class CommitTimeTest {
                 new Edit("core.move.Destination", "decision.getDepartureTime()", "0")),
         RECOVERY(
                 CommitTimeTest::recoverFromOneRegion,
-                new Edit("core.partition.Partition", "return stamped.build();", "return change;"));
+                new Edit("core.replica.Partition", "return stamped.build();", "return change;"));
 
         private final Consumer<FaultScript> steps;
         private final List<Edit> edits;

@@ -9,7 +9,7 @@ import io.domicile.core.catalog.BalancerSettings;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.Partition;
+import io.domicile.core.replica.Partition;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.OperationType;

@@ -6,7 +6,7 @@ import static io.domicile.testing.simulation.WorkChanges.getPartition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.DueWork;
+import io.domicile.core.state.DueWork;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Intent;

@@ -21,7 +21,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** The pages of an export add up to one version of the customer. */
 class ExportSessionTest {
     private static final String SESSIONS = "core.request.ExportSessions";
-    private static final String EXPORT = "core.partition.Export";
+    private static final String EXPORT = "core.state.Export";
 
     static LongStream listSeeds() {
         return LongStream.rangeClosed(1, Long.getLong("domicile.exportSeeds", 10));

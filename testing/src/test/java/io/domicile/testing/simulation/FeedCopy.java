@@ -1,7 +1,7 @@
 package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.ChangeEvent;
 import io.domicile.protocol.wire.ChangeEventType;

@@ -3,7 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.domicile.core.partition.Checkpointer;
+import io.domicile.core.replica.Checkpointer;
 import org.junit.jupiter.api.Test;
 
 /** Only a checkpoint releases the space of deleted records, so an idle node needs one too. */

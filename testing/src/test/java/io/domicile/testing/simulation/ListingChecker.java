@@ -5,7 +5,7 @@ import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.client.ListSlice;
 import io.domicile.client.internal.ListCollector;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.CustomerList;

@@ -4,7 +4,7 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.domicile.core.partition.Checkpointer;
+import io.domicile.core.replica.Checkpointer;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Operation;

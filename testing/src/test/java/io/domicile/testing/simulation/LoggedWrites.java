@@ -1,7 +1,7 @@
 package io.domicile.testing.simulation;
 
 import com.google.protobuf.ByteString;
-import io.domicile.core.partition.SequenceOffsets;
+import io.domicile.core.state.SequenceOffsets;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.StoredRecord;

@@ -3,7 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.core.customer.Moves;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;

@@ -38,7 +38,7 @@ enum PlantedBug {
             "sentClaims.writeChanges(baseRound,",
             "sentClaims.writeChanges(baseRound == 0 ? 0 : heartbeat.getRound() - 1,",
             Invariant.LIVENESS),
-    PEER_CHANGE_WAKES_NOTHING("core.partition.IdleDetector", "hasChanged ||", "", Invariant.WAKE_UP),
+    PEER_CHANGE_WAKES_NOTHING("core.replica.IdleDetector", "hasChanged ||", "", Invariant.WAKE_UP),
     VOTE_DURING_SUPPORT("core.raft.Election", "leading || support.isActive()", "false", Invariant.ONE_LEADER),
     VOTE_FROM_EMPTY_DISK("core.raft.Election", "if (!recovering) {", "{", Invariant.ONE_HOME, Invariant.HISTORY),
     OLD_DISK_UNDETECTED(
@@ -56,7 +56,7 @@ enum PlantedBug {
             Invariant.ONE_HOME,
             Invariant.HISTORY),
     SKIPPED_SEQUENCE_GAP(
-            "core.partition.PartitionApplier",
+            "core.state.PartitionApplier",
             "(followsGap(change, previous) && !change.isClear())",
             "false",
             Invariant.ONE_HOME,
@@ -71,24 +71,24 @@ enum PlantedBug {
             "clock.getWallMillis()",
             Invariant.COMMIT_TIME),
     CLOSED_TIME_OF_ONE_GROUP(
-            "core.partition.ClosedTimes",
+            "core.replica.ClosedTimes",
             "Math.min(closedTime, findAppliedTime(group))",
             "findAppliedTime(group)",
             Invariant.CLOSED_TIME),
     COPY_MISSES_CONCURRENT_WRITE(
-            "core.partition.Customers",
+            "core.state.Customers",
             "observer.observe(change)",
             "{ if (!(observer instanceof Export)) observer.observe(change); }",
             Invariant.HISTORY,
             Invariant.REPLICAS_AGREE),
     REPAIR_WITHOUT_RECORDS(
-            "core.partition.Customers",
+            "core.state.Customers",
             "installImport(digest, repaired);",
             "beginImport(digest, header.getGeneration()); installImport(digest, repaired);",
             Invariant.HISTORY,
             Invariant.REPLICAS_AGREE),
     REPAIR_WITHOUT_ROLL_FORWARD(
-            "core.partition.Customers",
+            "core.state.Customers",
             "change.getMutationsList()",
             "List.of()",
             Invariant.HISTORY,
@@ -134,9 +134,9 @@ enum PlantedBug {
             Invariant.HISTORY),
     CACHE_SURVIVES_IMPORT(
             "storage.segment.RecordWriter", "cache.eraseCustomer(installed.customer);", "", Invariant.HISTORY),
-    LEASE_CHECK_OUTLIVES_BATCH("core.partition.Router", "forgetLeases();", "", Invariant.ONE_LEADER),
+    LEASE_CHECK_OUTLIVES_BATCH("core.routing.Router", "forgetLeases();", "", Invariant.ONE_LEADER),
     STORE_NOT_PURGED(
-            "core.partition.Purger",
+            "core.replica.Purger",
             "store.purge(deferred -> purgeLog(purge, deferred), () -> countCompletion(purge));",
             "purgeLog(purge, Set.of()); countCompletion(purge);",
             Invariant.ERASURE),
@@ -157,7 +157,7 @@ enum PlantedBug {
             "",
             Invariant.ERASURE),
     LOG_NOT_PURGED(
-            "core.partition.Purger", "nextPurge.raisedGenerations.put(digest, generation);", "", Invariant.ERASURE),
+            "core.replica.Purger", "nextPurge.raisedGenerations.put(digest, generation);", "", Invariant.ERASURE),
     REUSED_LOG_SPACE_NOT_PURGED(
             "storage.wal.ContentsEraser",
             "addRanges(offset, index.findBlocks(erasure::selectFragment), true, ranges);",
@@ -166,9 +166,9 @@ enum PlantedBug {
     REUSED_LOG_SPACE_FORGOTTEN_AT_RESTART(
             "storage.wal.LogRecovery", "contents.addBlock(block, blockOffset, true);", "", Invariant.ERASURE),
     INTERRUPTED_LOG_PURGE_NOT_REPEATED(
-            "core.partition.Purger", "noteGeneration(owner.digest(), header.getGeneration());", "", Invariant.ERASURE),
+            "core.replica.Purger", "noteGeneration(owner.digest(), header.getGeneration());", "", Invariant.ERASURE),
     RELEASE_WITHOUT_PURGE(
-            "core.partition.ReplicaLifecycle",
+            "core.replica.ReplicaLifecycle",
             "customers.removeRange(topology.getFirstDigest(index), topology.getLastDigest(index));",
             "",
             Invariant.ERASURE),
@@ -207,7 +207,7 @@ enum PlantedBug {
             "",
             Invariant.RECOVERY),
     IDEMPOTENCY_STATE_LEFT_BEHIND(
-            "core.partition.Export",
+            "core.state.Export",
             "header.getWatermarkMillis()",
             "header.hasUnfinishedMoves() ? Long.MAX_VALUE : header.getWatermarkMillis()",
             Invariant.HISTORY),
@@ -270,8 +270,7 @@ enum PlantedBug {
             "if (move.getDepartureTime() >",
             "if (move.getDepartureTime() <= endTime && move.getDepartureTime() >",
             Invariant.FEED),
-    RECENT_CHANGES_SPAN_RESTART(
-            "core.partition.RecentChanges", "group.coveredTime > fromTime", "false", Invariant.FEED),
+    RECENT_CHANGES_SPAN_RESTART("core.state.RecentChanges", "group.coveredTime > fromTime", "false", Invariant.FEED),
     CUT_IGNORES_INTENTS(
             "core.feed.FeedService",
             "setResolvedTime(frontier.resolvedTime())",
@@ -333,7 +332,7 @@ enum PlantedBug {
             "false",
             Invariant.HISTORY),
     FAILURE_FROM_UNCOMMITTED_STATE(
-            "core.partition.OwnedCustomer",
+            "core.routing.OwnedCustomer",
             "if (pending == null) {",
             "if (true) {",
             Invariant.HISTORY,

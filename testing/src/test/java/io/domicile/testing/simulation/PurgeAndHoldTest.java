@@ -45,13 +45,13 @@ class PurgeAndHoldTest {
     enum Bug {
         JOURNAL_KEPT(
                 PurgeAndHoldTest::purgeDeletedRecord,
-                new Edit("core.partition.RecordRewrite", "!SystemKeys.isJournalKey(key)", "true")),
+                new Edit("core.state.RecordRewrite", "!SystemKeys.isJournalKey(key)", "true")),
         READ_VALUE_KEPT(
                 PurgeAndHoldTest::purgeDeletedRecord,
-                new Edit("core.partition.RecordRewrite", "hasReadValue ? result", "false ? result")),
+                new Edit("core.state.RecordRewrite", "hasReadValue ? result", "false ? result")),
         TIMER_DROPPED(
                 PurgeAndHoldTest::purgeDeletedRecord,
-                new Edit("core.partition.RecordRewrite", "if (record.getExpiresAtMillis() != 0)", "if (false)")),
+                new Edit("core.state.RecordRewrite", "if (record.getExpiresAtMillis() != 0)", "if (false)")),
         HOLD_LEFT_BEHIND(
                 PurgeAndHoldTest::moveHeldCustomer,
                 new Edit("core.move.ChunkStager", ".setHasHolds(finalState.getHasHolds())", "")),

@@ -33,10 +33,10 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class StoppedClockTest {
     private static final List<Edit> CONFIRMATION_BUGS = List.of(
             new Edit(
-                    "core.partition.Proposals",
+                    "core.state.Proposals",
                     "nextConfirmation = new Confirmation();",
                     "return queue.getLast().confirmation = new Confirmation();"),
-            new Edit("core.partition.Router", "task.confirmation.isCommitted() &&", ""));
+            new Edit("core.routing.Router", "task.confirmation.isCommitted() &&", ""));
 
     @Test
     void formerHomeDeclinesNoCommand() {

@@ -11,7 +11,7 @@ import static io.domicile.testing.simulation.TransferScript.startPayment;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.client.internal.TransactionCoordinator.Outcome;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Decide;
 import io.domicile.protocol.wire.Failure;

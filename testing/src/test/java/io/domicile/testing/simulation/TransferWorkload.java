@@ -6,7 +6,7 @@ import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.ShardSettings;
-import io.domicile.core.partition.Customers;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;

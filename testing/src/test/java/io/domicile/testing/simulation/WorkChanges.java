@@ -1,9 +1,9 @@
 package io.domicile.testing.simulation;
 
 import io.domicile.core.ShardInternals;
-import io.domicile.core.partition.Partition;
-import io.domicile.core.partition.PartitionEntry;
 import io.domicile.core.raft.Leader;
+import io.domicile.core.replica.Partition;
+import io.domicile.core.state.PartitionEntry;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;

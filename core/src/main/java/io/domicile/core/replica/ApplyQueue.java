@@ -1,0 +1,48 @@
+package io.domicile.core.replica;
+
+import java.util.ArrayDeque;
+
+/**
+ * The groups whose committed entries wait to be applied together. A message commits about one entry, so only a batch
+ * across groups can overlap the cache misses of applying.
+ */
+final class ApplyQueue {
+    /** A batch of this size overlaps as many misses as the processor allows. */
+    static final int BATCH_ENTRY_COUNT = 32;
+
+    private final EntryPrefetcher prefetcher;
+    private final ArrayDeque<GroupHost> groups = new ArrayDeque<>();
+    private long entryCount;
+
+    ApplyQueue(EntryPrefetcher prefetcher) {
+        this.prefetcher = prefetcher;
+    }
+
+    boolean hasFullBatch() {
+        return entryCount >= BATCH_ENTRY_COUNT;
+    }
+
+    /** Adds the entries that {@code group} has just committed. A group may be added several times. */
+    void addEntries(GroupHost group, long newEntryCount) {
+        if (!group.equals(groups.peekLast())) {
+            groups.add(group);
+        }
+        entryCount += newEntryCount;
+    }
+
+    /** Returns false if the queue was empty. */
+    boolean applyEntries() {
+        if (groups.isEmpty()) {
+            return false;
+        }
+        for (GroupHost group : groups) {
+            group.announceDeferredEntries();
+        }
+        prefetcher.prefetchEntries();
+        entryCount = 0;
+        while (!groups.isEmpty()) {
+            groups.remove().applyDeferredEntries();
+        }
+        return true;
+    }
+}
