@@ -1,38 +1,45 @@
 #!/usr/bin/env python3
-"""Appends the counters of this host, and of the process in OUTPUT_DIRECTORY/process.pid, to samples.jsonl every 5 s."""
+"""Appends the counters of this host, and of the process in OUTPUT_DIRECTORY/process.pid, to samples.jsonl.gz every 5 s."""
 
 import argparse
 import collections
 import contextlib
+import gzip
 import json
 import os
 import re
 import ssl
+import threading
 import time
 import urllib.request
 from pathlib import Path
 
 INTERVAL_SECONDS = 5
+STALL_POLL_SECONDS = 0.02
 SECTOR_BYTES = 512
+TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 
 
 def read_host_counters() -> dict[str, float]:
     tick_counts = Path("/proc/stat").read_text().split()[1:]
-    counters = {f"cpu:{state}": int(ticks) / os.sysconf("SC_CLK_TCK") for state, ticks in zip(CPU_STATES, tick_counts)}
+    counters = {f"cpu:{state}": int(ticks) / TICKS_PER_SECOND for state, ticks in zip(CPU_STATES, tick_counts)}
     disks = [path.read_text().split() for path in Path("/sys/block").glob("*/stat") if (path.parent / "device").exists()]
     for name, column, factor in (("reads", 0, 1), ("read_bytes", 2, SECTOR_BYTES), ("written_bytes", 6, SECTOR_BYTES)):
         counters[f"disk:{name}"] = sum(int(fields[column]) * factor for fields in disks)
-    return counters
+    names, values = (line.split()[1:] for line in Path("/proc/net/snmp").read_text().splitlines() if line.startswith("Tcp:"))
+    return counters | {f"tcp:{name}": int(value) for name, value in zip(names, values) if name.endswith("Segs")}
 
 
 def read_thread_counters(pid: str) -> dict[str, float]:
-    """Returns the CPU seconds of the threads of `pid`, summed by their names without digits."""
+    """Returns the CPU seconds of the threads of `pid`, in all and in the kernel, summed by their names without digits."""
     counters: dict[str, float] = collections.defaultdict(float)
     for directory in Path("/proc", pid, "task").glob("*"):
         with contextlib.suppress(FileNotFoundError, ProcessLookupError):
             name = re.sub(r"[-#]?\d+", "", (directory / "comm").read_text().strip())
             counters[f"thread:{name}"] += int((directory / "schedstat").read_text().split()[0]) / 1e9
+            fields_after_name = (directory / "stat").read_text().rpartition(")")[2].split()
+            counters[f"kernel:{name}"] += int(fields_after_name[12]) / TICKS_PER_SECOND
     return counters
 
 
@@ -42,7 +49,15 @@ def read_metrics(url: str, credentials_directory: Path) -> dict[str, float]:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context))
     with opener.open(url, timeout=INTERVAL_SECONDS - 1) as response:
         rows = (line.rsplit(" ", 1) for line in response.read().decode().splitlines() if line.startswith("domicile_"))
-        return {name.removeprefix("domicile_"): float(value) for name, value in rows}
+        return {name.removeprefix("domicile_"): float(value) for name, value in rows if float(value) != 0}
+
+
+def record_stalls(stall_seconds: collections.deque[float]) -> None:
+    """Appends by how much each short sleep was late. A late one means that the host did not run this machine."""
+    while True:
+        start_seconds = time.monotonic()
+        time.sleep(STALL_POLL_SECONDS)
+        stall_seconds.append(time.monotonic() - start_seconds - STALL_POLL_SECONDS)
 
 
 def main() -> None:
@@ -50,6 +65,8 @@ def main() -> None:
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--metrics", nargs=2, metavar=("URL", "CREDENTIALS_DIRECTORY"), help="also scrape a node")
     arguments = parser.parse_args()
+    stall_seconds: collections.deque[float] = collections.deque()
+    threading.Thread(target=record_stalls, args=(stall_seconds,), daemon=True).start()
     while True:
         time.sleep(INTERVAL_SECONDS - time.time() % INTERVAL_SECONDS)
         pid_file = arguments.output_directory / "process.pid"
@@ -57,12 +74,13 @@ def main() -> None:
             continue
         pid = pid_file.read_text().strip()
         values = read_host_counters() | read_thread_counters(pid)
+        values["stall_seconds"] = max((stall_seconds.popleft() for _ in range(len(stall_seconds))), default=0)
         sample_time = time.time()
         if arguments.metrics:
             # A paused or restarting node has no metrics.
             with contextlib.suppress(OSError):
                 values |= read_metrics(arguments.metrics[0], Path(arguments.metrics[1]))
-        with (arguments.output_directory / "samples.jsonl").open("a") as file:
+        with gzip.open(arguments.output_directory / "samples.jsonl.gz", "at") as file:
             print(json.dumps({"time": sample_time, "pid": pid, "values": values}), file=file)
 
 

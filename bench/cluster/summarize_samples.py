@@ -2,18 +2,10 @@
 """Prints the output of sample_host.py and tcp_echo.py by time window. CPU columns are cores."""
 
 import argparse
-import json
-import re
 import statistics
 from pathlib import Path
-from typing import TypedDict
 
-
-class Sample(TypedDict):
-    time: float
-    pid: str
-    values: dict[str, float]
-
+from samples import Sample, compute_rates, get_percentile, read_round_trips, read_samples, select_window, sum_matches
 
 # Each column sums the values whose names match its pattern, and multiplies them by its factor.
 RATE_COLUMNS = {
@@ -41,26 +33,11 @@ GAUGE_COLUMNS = {
 }
 
 
-def sum_matches(values: dict[str, float], pattern: str) -> float:
-    return sum(value for name, value in values.items() if re.match(pattern, name))
-
-
-def compute_row(first: Sample, last: Sample, rate_columns: dict[str, tuple[str, float]]) -> list[float]:
-    seconds = last["time"] - first["time"]
-    # The sum of a group of threads falls when one of them exits.
-    deltas = {name: max(0, value - first["values"].get(name, value)) for name, value in last["values"].items()}
-    return [sum_matches(deltas, pattern) * factor / seconds for pattern, factor in rate_columns.values()] + [
-        sum_matches(last["values"], pattern) * factor for pattern, factor in GAUGE_COLUMNS.values()
+def compute_row(window: list[Sample], rate_columns: dict[str, tuple[str, float]]) -> list[float]:
+    rates = compute_rates(window)
+    return [sum_matches(rates, pattern) * factor for pattern, factor in rate_columns.values()] + [
+        sum_matches(window[-1]["values"], pattern) * factor for pattern, factor in GAUGE_COLUMNS.values()
     ]
-
-
-def read_samples(directory: Path) -> list[Sample]:
-    return [json.loads(line) for line in (directory / "samples.jsonl").read_text().splitlines()]
-
-
-def read_round_trips(directories: list[Path]) -> list[tuple[float, float]]:
-    lines = (line for directory in directories for file in directory.glob("echo.txt") for line in file.read_text().splitlines())
-    return [(float(sample_time), float(millis)) for sample_time, millis in map(str.split, lines)]
 
 
 def print_row(label: str, row: list[float]) -> None:
@@ -84,18 +61,16 @@ def main() -> None:
         end_time = start_time + arguments.windows[2]
         rows = {}
         for name, samples in samples_by_name.items():
-            # The window extends to the nearest samples, and covers only the last process.
-            window = [sample for sample in samples if start_time - 2.5 <= sample["time"] < end_time + 2.5]
-            window = [sample for sample in window if sample["pid"] == window[-1]["pid"]]
+            window = select_window(samples, start_time, end_time)
             if len(window) >= 2:
-                rows[name] = compute_row(window[0], window[-1], rate_columns)
+                rows[name] = compute_row(window, rate_columns)
         if arguments.each:
             for name, row in rows.items():
                 print_row(f"{offset}/{name}", row)
         elif rows:
             means = [statistics.fmean(column) for column in zip(*rows.values())]
-            millis = sorted(value for sample_time, value in round_trips if start_time <= sample_time < end_time)
-            print_row(str(offset), means + [millis[int(len(millis) * rank)] for rank in (0.5, 0.99, 0.999) if millis])
+            millis = [value for sample_time, value in round_trips if start_time <= sample_time < end_time]
+            print_row(str(offset), means + [get_percentile(millis, rank) for rank in (0.5, 0.99, 0.999) if millis])
 
 
 if __name__ == "__main__":

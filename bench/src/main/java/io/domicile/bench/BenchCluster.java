@@ -32,6 +32,11 @@ public interface BenchCluster {
 
     boolean canInjectFaults();
 
+    /** Returns whether the operator applies each step at its time, and {@link #injectFault} has no effect. */
+    default boolean hasExternalFaults() {
+        return false;
+    }
+
     /** Applies {@code action} to a node, a region or a jurisdiction, and returns once it has taken effect. */
     void injectFault(FaultAction action, String target) throws IOException, InterruptedException;
 

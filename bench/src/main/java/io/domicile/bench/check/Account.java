@@ -1,6 +1,8 @@
 package io.domicile.bench.check;
 
 import io.domicile.bench.check.Violation.Kind;
+import io.domicile.bench.workload.RequestStream;
+import io.domicile.bench.workload.Workload;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Account {
     public static final long INITIAL_BALANCE = 10_000;
+
+    /** No run can spend it. A payer without money would turn its transfers into failed conditions, which cost less. */
+    private static final long TRANSFER_INITIAL_BALANCE = 1_000_000_000_000L;
+
     private static final int MAX_AMOUNT = 5_000;
     private static final int AMOUNT_SLOT = -2;
     private static final byte[] NO_AMOUNTS = {};
@@ -20,6 +26,7 @@ public final class Account {
     private final ContentGenerator contents;
     private final int customerIndex;
     private final int initialEntryCount;
+    private final long initialBalance;
     private final BitSet acknowledgedEntries = new BitSet(0);
     private final BitSet rejectedEntries = new BitSet(0);
     private final BitSet observedEntries = new BitSet(0);
@@ -33,7 +40,7 @@ public final class Account {
     private long recentEntryMask;
 
     private long latestVersion;
-    private long latestBalance = INITIAL_BALANCE;
+    private long latestBalance;
     private long acknowledgedCredits;
     private long acknowledgedDebits;
 
@@ -45,7 +52,14 @@ public final class Account {
     /** The state of the account before a request is sent. */
     public record Snapshot(long version, long credits, long debits, int newestSequence, long recentEntryMask) {}
 
-    public Account(ContentGenerator contents, int customerIndex, int initialEntryCount, long initialVersion) {
+    public Account(
+            ContentGenerator contents,
+            int customerIndex,
+            int initialEntryCount,
+            long initialVersion,
+            long initialBalance) {
+        this.initialBalance = initialBalance;
+        latestBalance = initialBalance;
         this.contents = contents;
         this.customerIndex = customerIndex;
         this.initialEntryCount = initialEntryCount;
@@ -54,6 +68,13 @@ public final class Account {
         newestAcknowledged = initialEntryCount - 1;
         acknowledgedEntries.set(0, initialEntryCount);
         recentEntryMask = initialEntryCount >= Long.SIZE ? -1 : (1L << initialEntryCount) - 1;
+    }
+
+    public static long selectInitialBalance(Workload workload) {
+        boolean hasTransfers = workload.streams().stream()
+                .flatMap(stream -> stream.operations().stream())
+                .anyMatch(operation -> operation.type() == RequestStream.OperationType.TRANSFER);
+        return hasTransfers ? TRANSFER_INITIAL_BALANCE : INITIAL_BALANCE;
     }
 
     public Snapshot takeSnapshot() {
@@ -190,7 +211,7 @@ public final class Account {
                     Kind.LOST_WRITE,
                     "the ledger lacks " + missing.cardinality() + " entries, first number " + missing.nextSetBit(0));
         }
-        long expectedBalance = INITIAL_BALANCE;
+        long expectedBalance = initialBalance;
         for (int entry = entries.nextSetBit(initialEntryCount); entry >= 0; entry = entries.nextSetBit(entry + 1)) {
             Violation violation = observeEntry(entry);
             if (violation != null) {
@@ -219,11 +240,11 @@ public final class Account {
     }
 
     private long getMinBalance(Snapshot snapshot) {
-        return INITIAL_BALANCE + snapshot.credits - issuedDebits;
+        return initialBalance + snapshot.credits - issuedDebits;
     }
 
     private long getMaxBalance(Snapshot snapshot) {
-        return INITIAL_BALANCE + issuedCredits - snapshot.debits;
+        return initialBalance + issuedCredits - snapshot.debits;
     }
 
     private @Nullable Violation checkRange(long version, long balance, long minBalance, long maxBalance) {

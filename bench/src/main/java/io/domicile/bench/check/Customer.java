@@ -96,8 +96,8 @@ public final class Customer {
     }
 
     /** Starts the model of the balance that the loader has written. */
-    public void initializeAccount(long version) {
-        account = new Account(contents, index, getInitialEntryCount(), version);
+    public void initializeAccount(long version, long initialBalance) {
+        account = new Account(contents, index, getInitialEntryCount(), version, initialBalance);
     }
 
     public Account getAccount() {

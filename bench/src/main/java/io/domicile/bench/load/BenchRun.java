@@ -4,6 +4,7 @@ import io.domicile.bench.BenchCluster;
 import io.domicile.bench.GeneratorShare;
 import io.domicile.bench.LocalNode;
 import io.domicile.bench.ProgressListener;
+import io.domicile.bench.check.Account;
 import io.domicile.bench.check.ContentGenerator;
 import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.ViolationLog;
@@ -106,7 +107,13 @@ public final class BenchRun implements AutoCloseable {
         openClients();
         GeneratorGroup group = new GeneratorGroup(clients.getFirstAppClient(), share, progress);
         group.joinRun(workload);
-        RunResult result = measureShare(group, initialNotes);
+        RunResult result;
+        try {
+            result = measureShare(group, initialNotes);
+        } catch (IOException | RuntimeException error) {
+            group.publishFailure(error);
+            throw error;
+        }
         return RunResult.createReport(exchangeResults(group, result, baseline), workload.limits(), baseline);
     }
 
@@ -137,11 +144,11 @@ public final class BenchRun implements AutoCloseable {
                 Thread.ofPlatform().name("heap-tuning").daemon()::start);
         MemorySample initialMemory = measureMemory();
         long loadStartNanos = System.nanoTime();
-        CustomerSweep.visitCustomers(
-                population.getCustomers(),
-                "loaded",
-                progress,
-                customer -> CustomerLoader.loadCustomer(clients, customer));
+        long initialBalance = Account.selectInitialBalance(workload);
+        CustomerSweep.visitCustomers(population.getCustomers(), "loaded", progress, customer -> {
+            group.requireNoFailure();
+            CustomerLoader.loadCustomer(clients, customer, initialBalance);
+        });
         double loadSeconds = (System.nanoTime() - loadStartNanos) / 1e9;
 
         // The assignments take long to compute, so the clock starts after them.
@@ -231,9 +238,11 @@ public final class BenchRun implements AutoCloseable {
                 violations.getCounts(),
                 violations.getExamples(),
                 loadSeconds,
+                origin.toEpochMilli() / 1e3,
                 measurement.getServerCpuSeconds(),
                 measurement.getGeneratorCpuSeconds(),
                 measurement.getStealCores(),
+                measurement.computeWindowStealFractions(),
                 measurement.getDeviceBytes(),
                 measurement.computeServerCosts(),
                 measurement.computeWriteStages(),

@@ -1,6 +1,5 @@
 package io.domicile.bench.load;
 
-import io.domicile.bench.check.Account;
 import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.RecordHistory;
 import io.domicile.bench.workload.Cohort;
@@ -31,11 +30,12 @@ final class CustomerLoader {
         this.client = client;
     }
 
-    static void loadCustomer(ClientPool clients, Customer customer) throws IOException, InterruptedException {
+    static void loadCustomer(ClientPool clients, Customer customer, long initialBalance)
+            throws IOException, InterruptedException {
         CustomerLoader loader = new CustomerLoader(customer, clients.getHomeClient(customer));
         try {
             createCustomer(loader.client, customer.getId());
-            loader.writeRecords();
+            loader.writeRecords(initialBalance);
         } catch (DomicileException error) {
             throw new IOException(
                     "cannot load customer number " + customer.getIndex() + " in region " + loader.client.getRegion()
@@ -56,10 +56,10 @@ final class CustomerLoader {
         }
     }
 
-    private void writeRecords() throws InterruptedException {
+    private void writeRecords(long initialBalance) throws InterruptedException {
         if (customer.hasLedger()) {
-            batch.add(Operation.add(Cohort.BALANCE, Account.INITIAL_BALANCE));
-            versionConsumers.add(customer::initializeAccount);
+            batch.add(Operation.add(Cohort.BALANCE, initialBalance));
+            versionConsumers.add(version -> customer.initializeAccount(version, initialBalance));
         }
         for (int slot = 0; slot < customer.getSlotCount(); slot++) {
             addPut(customer.formatRecordKey(slot), customer.createRecordValue(slot, RecordHistory.INITIAL_WRITE_ID));

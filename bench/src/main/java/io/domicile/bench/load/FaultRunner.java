@@ -34,6 +34,12 @@ final class FaultRunner {
     /** How long a second fault waits for the counters of the running nodes. A silent node never sends its own. */
     private static final long SNAPSHOT_TIMEOUT_MILLIS = 250;
 
+    /** The time within which the operator applies an external step. Clients must not learn of it earlier. */
+    private static final long EXTERNAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** An external fault does not wait for the counters that precede it, so they are requested this much earlier. */
+    private static final long EXTERNAL_SNAPSHOT_LEAD_NANOS = TimeUnit.SECONDS.toNanos(2);
+
     private static final long NEVER = Long.MAX_VALUE;
 
     private final BenchCluster cluster;
@@ -73,6 +79,12 @@ final class FaultRunner {
     private final List<NodeRecovery> recoveries = new ArrayList<>();
     private final List<Rebalance> rebalances = new ArrayList<>();
     private final List<BenchReport.FaultStep> steps = new ArrayList<>();
+
+    /** The statuses before each jurisdiction's latest loss. */
+    private final Map<Integer, CompletableFuture<List<ShardReport>>> lossSnapshots = new HashMap<>();
+
+    /** The scheduled time of the current step. */
+    private long stepNanos;
 
     /** A node, region or jurisdiction, with the region of each of its nodes. */
     record Target(String name, int jurisdiction, Map<String, Integer> nodeRegions) {
@@ -130,10 +142,18 @@ final class FaultRunner {
         clock.sleepUntil(0);
         listJurisdictions().forEach(this::beginElectionInterval);
         for (Workload.Fault fault : context.workload().faults()) {
-            pollUntil(RunClock.toNanos(fault.atSeconds()));
+            stepNanos = RunClock.toNanos(fault.atSeconds());
+            Target target = Target.resolve(cluster.getTopology(), fault.target());
+            if (cluster.hasExternalFaults() && isLoss(fault.action(), target)) {
+                pollUntil(stepNanos - EXTERNAL_SNAPSHOT_LEAD_NANOS);
+                var _ = requestLossSnapshot(target.jurisdiction());
+                electionGraceEndNanos.put(target.jurisdiction(), NEVER);
+            }
+            pollUntil(stepNanos);
             applyFault(fault.action(), fault.target());
         }
         pollUntil(RunClock.toNanos(context.workload().durationSeconds()));
+        stepNanos = clock.getNanos();
         for (Map.Entry<String, FaultAction> node : collectUndoActions().entrySet()) {
             applyFault(node.getValue(), node.getKey());
         }
@@ -184,9 +204,25 @@ final class FaultRunner {
     }
 
     private void injectStep(FaultAction action, Target target) throws IOException, InterruptedException {
-        steps.add(new BenchReport.FaultStep(clock.getNanos() / 1e9, action, target.name()));
+        steps.add(new BenchReport.FaultStep(getStepStartNanos() / 1e9, action, target.name()));
         progress.reportProgress("fault: " + action.name().toLowerCase(Locale.ROOT) + " " + target.name());
         cluster.injectFault(action, target.name());
+        if (cluster.hasExternalFaults()) {
+            clock.sleepUntil(stepNanos + EXTERNAL_DELAY_NANOS);
+        }
+    }
+
+    /** An external step does not wait for an earlier one of the same time. */
+    private long getStepStartNanos() {
+        return cluster.hasExternalFaults() ? stepNanos : clock.getNanos();
+    }
+
+    private boolean isLoss(FaultAction action, Target target) {
+        return switch (action) {
+            case PAUSE, KILL, WIPE, RESTART ->
+                !stoppedNodes.keySet().containsAll(target.nodeRegions().keySet());
+            case RESUME, SLOW, ADD_NODE, DRAIN -> false;
+        };
     }
 
     /** A slow node is no loss: it suspends no limit, and explains no election. */
@@ -211,7 +247,7 @@ final class FaultRunner {
         int jurisdiction = target.jurisdiction();
         Set<String> nodes = target.nodeRegions().keySet();
         boolean isReturn = action == FaultAction.RESTART || action == FaultAction.RESUME;
-        if (action != FaultAction.RESUME && !stoppedNodes.keySet().containsAll(nodes)) {
+        if (isLoss(action, target)) {
             beginLoss(target);
         }
         if (action != FaultAction.RESUME) {
@@ -220,7 +256,7 @@ final class FaultRunner {
             nodes.forEach(
                     node -> stoppedNodes.merge(node, undo, (old, next) -> old == FaultAction.RESTART ? old : next));
         }
-        long startNanos = clock.getNanos();
+        long startNanos = getStepStartNanos();
         updatePossibleQuorumLoss(jurisdiction);
         if (isReturn) {
             history.certainQuorumLosses().setOpen(jurisdiction, false, startNanos);
@@ -242,7 +278,9 @@ final class FaultRunner {
 
     private void beginLoss(Target target) {
         int jurisdiction = target.jurisdiction();
-        endElectionInterval(jurisdiction);
+        if (!cluster.hasExternalFaults()) {
+            endElectionInterval(jurisdiction);
+        }
         // A catch-up that a new fault interrupts is not judged. The next one covers its nodes.
         recoveryQueries
                 .keySet()
@@ -274,13 +312,19 @@ final class FaultRunner {
                             startNanos,
                             clock.getNanos(),
                             wipedNodes.containsAll(returnedNodes.keySet()),
-                            lackedQuorum && countSilentRegions(target.jurisdiction()) < 2),
+                            lackedQuorum && countSilentRegions(target.jurisdiction()) < 2,
+                            action == FaultAction.RESUME ? findReportsBeforeLoss(target) : List.of()),
                     context.workload().limits().catchUpSeconds(),
                     cluster.getTopology().getCatalogPartition());
             wipedNodes.removeAll(returnedNodes.keySet());
             recoveries.add(recovery);
             recoveryQueries.put(recovery, requestReports(target.jurisdiction()));
         }
+    }
+
+    private List<ShardReport> findReportsBeforeLoss(Target target) {
+        CompletableFuture<List<ShardReport>> reports = lossSnapshots.get(target.jurisdiction());
+        return reports == null ? List.of() : reports.getNow(List.of());
     }
 
     private void updatePossibleQuorumLoss(int jurisdiction) {
@@ -362,12 +406,18 @@ final class FaultRunner {
     }
 
     private void endElectionInterval(int jurisdiction) {
-        CompletableFuture<List<ShardReport>> reports = requestReports(jurisdiction);
-        addSnapshot(reports, !electionGraceEndNanos.containsKey(jurisdiction));
+        CompletableFuture<List<ShardReport>> reports = requestLossSnapshot(jurisdiction);
         if (listStoppedRegions().stream().anyMatch(region -> RegionMap.getJurisdiction(region) == jurisdiction)) {
             reports = reports.copy().completeOnTimeout(List.of(), SNAPSHOT_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
         }
         reports.join();
+    }
+
+    private CompletableFuture<List<ShardReport>> requestLossSnapshot(int jurisdiction) {
+        CompletableFuture<List<ShardReport>> reports = requestReports(jurisdiction);
+        addSnapshot(reports, !electionGraceEndNanos.containsKey(jurisdiction));
+        lossSnapshots.put(jurisdiction, reports);
+        return reports;
     }
 
     private void beginElectionInterval(int jurisdiction) {

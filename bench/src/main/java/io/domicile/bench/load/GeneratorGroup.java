@@ -25,7 +25,9 @@ import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The generators of one run. They agree on a start time and exchange their results through the records of one customer
@@ -40,6 +42,11 @@ final class GeneratorGroup {
     private static final Duration ARRIVAL_TIMEOUT = Duration.ofMinutes(30);
     private static final int CHUNK_BYTES = 1 << 20;
 
+    /** The record in which the first generator that fails names the cause. */
+    private static final String FAILURE_KEY = "failure";
+
+    private final AtomicLong nextFailurePollNanos = new AtomicLong(System.nanoTime());
+    private volatile @Nullable String failure;
     private final DomicileClient client;
     private final GeneratorShare share;
     private final ProgressListener progress;
@@ -101,6 +108,33 @@ final class GeneratorGroup {
                     + " ms from now; synchronize the clocks of the generators");
         }
         return start;
+    }
+
+    /** Makes the other generators stop. If the cluster does not take the record, they stop at their timeout. */
+    void publishFailure(Exception error) throws InterruptedException {
+        if (share.count() > 1 && failure == null) {
+            try {
+                insertRecord(FAILURE_KEY, Contents.ofUtf8("generator " + share.index() + " failed: " + error));
+            } catch (DomicileException publicationError) {
+                error.addSuppressed(publicationError);
+            }
+        }
+    }
+
+    /** Throws if another generator is known to have failed. Any thread may call it, and it never blocks. */
+    void requireNoFailure() throws IOException {
+        long pollNanos = nextFailurePollNanos.get();
+        long nowNanos = System.nanoTime();
+        if (share.count() > 1
+                && nowNanos - pollNanos >= 0
+                && nextFailurePollNanos.compareAndSet(pollNanos, nowNanos + POLL_INTERVAL.toNanos())) {
+            var _ = client.get(customerId, FAILURE_KEY)
+                    .thenAccept(entry -> failure = entry.value().decodeUtf8());
+        }
+        String message = failure;
+        if (message != null) {
+            throw new IOException(message);
+        }
     }
 
     /** Publishes {@code ownResult}, and returns the results of all generators in the order of their indexes. */
@@ -165,6 +199,7 @@ final class GeneratorGroup {
             if (missingIndexes.isEmpty()) {
                 return values;
             }
+            requireNoFailure();
             if (System.nanoTime() - startNanos > ARRIVAL_TIMEOUT.toNanos()) {
                 throw new IOException("generators " + missingIndexes + " did not report in "
                         + ARRIVAL_TIMEOUT.toMinutes() + " minutes");

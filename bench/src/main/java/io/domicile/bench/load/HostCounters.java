@@ -12,11 +12,15 @@ import org.jspecify.annotations.Nullable;
 /**
  * Counters of this machine's kernel since its boot. Each is null if the kernel does not provide it.
  *
+ * @param coreCount the cores of the machine, also those that this process may not use
  * @param stealSeconds the CPU time that the hypervisor withheld, summed over all cores
  * @param deviceBytes the bytes that anything wrote to the block devices of the data directories
  */
 record HostCounters(
-        long nanos, @Nullable Double stealSeconds, @Nullable Long deviceBytes) {
+        long nanos,
+        long coreCount,
+        @Nullable Double stealSeconds,
+        @Nullable Long deviceBytes) {
     /** USER_HZ, the unit of /proc/stat. */
     private static final double TICKS_PER_SECOND = 100;
 
@@ -31,6 +35,7 @@ record HostCounters(
         Long stealTicks = readField(root.resolve("proc/stat"), STEAL_FIELD_INDEX);
         return new HostCounters(
                 nanos,
+                stealTicks == null ? 0 : countCores(root),
                 stealTicks == null ? null : stealTicks / TICKS_PER_SECOND,
                 readDeviceBytes(root, dataDirectories));
     }
@@ -45,6 +50,12 @@ record HostCounters(
     @Nullable
     Long computeDeviceBytesSince(HostCounters start) {
         return deviceBytes == null || start.deviceBytes == null ? null : deviceBytes - start.deviceBytes;
+    }
+
+    private static long countCores(Path root) throws IOException {
+        return Files.readAllLines(root.resolve("proc/stat")).stream()
+                .filter(line -> line.startsWith("cpu") && !line.startsWith("cpu "))
+                .count();
     }
 
     private static @Nullable Long readDeviceBytes(Path root, List<Path> dataDirectories) throws IOException {

@@ -46,6 +46,7 @@ final class Measurement {
     private final CpuMeter generatorCpu = new CpuMeter();
     private final List<HostCounters> hostSamples = new ArrayList<>();
     private final List<CompletableFuture<ServerCosts.Snapshot>> costSamples = new ArrayList<>();
+    private final StealMonitor steal = new StealMonitor();
     private long reportedNanos;
     private long reportedAnswerCount;
 
@@ -100,14 +101,12 @@ final class Measurement {
     Map<ScaleFigure, Double> collectScaleFigures() {
         Map<ScaleFigure, Double> figures = new EnumMap<>(ScaleFigure.class);
         faults.recordFigures(figures);
-        ShardInterval.recordFigures(
-                costSamples.getFirst().join(), costSamples.getLast().join(), figures);
+        ShardInterval.recordFigures(awaitCostSamples(), figures);
         return figures;
     }
 
     Optional<String> describeLongestStep() {
-        return ShardInterval.describeLongestStep(
-                costSamples.getFirst().join(), costSamples.getLast().join());
+        return ShardInterval.describeLongestStep(awaitCostSamples());
     }
 
     double getServerCpuSeconds() {
@@ -135,8 +134,17 @@ final class Measurement {
     }
 
     WriteStages computeWriteStages() {
-        return WriteStages.computeStages(
-                costSamples.stream().map(CompletableFuture::join).toList());
+        return WriteStages.computeStages(awaitCostSamples());
+    }
+
+    List<Double> computeWindowStealFractions() {
+        return steal.computeWindowFractions(
+                RunClock.toNanos(context.workload().durationSeconds()),
+                collector.collectStatistics().windows().size());
+    }
+
+    private List<ServerCosts.Snapshot> awaitCostSamples() {
+        return costSamples.stream().map(CompletableFuture::join).toList();
     }
 
     private CompletableFuture<ServerCosts.Snapshot> requestCosts() {
@@ -161,7 +169,6 @@ final class Measurement {
         int coreCount = Runtime.getRuntime().availableProcessors();
         boolean hasSpareCores =
                 coreCount >= workers.size() + ThreadLayout.SPARE_CORE_COUNT && cluster.hasSeparateCores();
-        StealMonitor steal = new StealMonitor();
         reportedNanos = clock.getNanos();
         for (long endNanos : new long[] {0, RunClock.toNanos(workload.durationSeconds())}) {
             long remainingNanos;
@@ -181,8 +188,8 @@ final class Measurement {
                     // it.
                     var _ = requestCosts();
                 }
-                boolean spins = hasSpareCores
-                        && steal.shouldSpin(HostCounters.readCounters(Path.of("/"), List.of(), clock.getNanos()));
+                boolean spins = steal.shouldSpin(HostCounters.readCounters(Path.of("/"), List.of(), clock.getNanos()))
+                        && hasSpareCores;
                 workers.forEach(worker -> worker.setSpinning(spins));
                 collector.mergePublishedWindows();
                 reportTraffic();

@@ -6,10 +6,13 @@ import io.domicile.client.ShardReport;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ShardStatus;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -26,6 +29,9 @@ final class NodeRecovery {
     private final int catalogPartition;
     private @Nullable Double catchUpSeconds;
     private @Nullable Double liveSeconds;
+    private final Map<String, Double> answerSecondsByNode = new HashMap<>();
+    private final Map<String, Double> caughtUpSecondsByNode = new HashMap<>();
+    private final Map<String, Double> liveSecondsByNode = new HashMap<>();
     private boolean isCaughtUp;
     private double quorumSeconds = Double.NaN;
     private double rebuildSeconds = Double.NaN;
@@ -37,8 +43,14 @@ final class NodeRecovery {
      * @param stepNanos when the resume or restart was requested
      * @param runningNanos when the nodes ran and listened
      * @param isRebuild all nodes have empty disks
+     * @param earlierReports statuses from before the fault, if the processes have survived it
      */
-    record Start(long stepNanos, long runningNanos, boolean isRebuild, boolean restoresQuorum) {}
+    record Start(
+            long stepNanos,
+            long runningNanos,
+            boolean isRebuild,
+            boolean restoresQuorum,
+            List<ShardReport> earlierReports) {}
 
     private record GroupId(int partition, int home) {}
 
@@ -63,9 +75,19 @@ final class NodeRecovery {
 
     /** Returns null until the nodes have caught up or have exceeded the limit. */
     BenchReport.@Nullable CatchUp getResult() {
-        return catchUpSeconds == null
-                ? null
-                : new BenchReport.CatchUp(target.name(), catchUpSeconds, isCaughtUp, liveSeconds);
+        if (catchUpSeconds == null) {
+            return null;
+        }
+        Map<String, BenchReport.NodeReturn> nodes = new TreeMap<>();
+        for (String node : target.nodeRegions().keySet()) {
+            nodes.put(
+                    node,
+                    new BenchReport.NodeReturn(
+                            answerSecondsByNode.get(node),
+                            caughtUpSecondsByNode.get(node),
+                            liveSecondsByNode.get(node)));
+        }
+        return new BenchReport.CatchUp(target.name(), catchUpSeconds, isCaughtUp, liveSeconds, nodes);
     }
 
     /** Advances by the {@code reports} of all shards of the jurisdiction, which arrived at {@code nowNanos}. */
@@ -74,6 +96,10 @@ final class NodeRecovery {
         List<ShardReport> ownReports = reports.stream()
                 .filter(report -> target.nodeRegions().containsKey(report.nodeName()))
                 .toList();
+        recordNodeTimes(
+                answerSecondsByNode, ownReports, report -> report.status().isPresent(), seconds);
+        recordNodeTimes(caughtUpSecondsByNode, ownReports, NodeRecovery::hasCaughtUp, seconds);
+        recordNodeTimes(liveSecondsByNode, ownReports, report -> isLedFromHome(report, reports), seconds);
         if (!isCaughtUp) {
             isCaughtUp = !ownReports.isEmpty() && ownReports.stream().allMatch(NodeRecovery::hasCaughtUp);
             if (isCaughtUp || seconds > limitSeconds) {
@@ -105,8 +131,26 @@ final class NodeRecovery {
                     figures,
                     sumStatuses(status -> status.getCountersOrDefault(COPY_COUNTER, 0)) / 1e6 / rebuildSeconds);
         }
-        figures.merge(
-                ScaleFigure.MERGES, sumStatuses(status -> status.getCountersOrDefault(MERGE_COUNTER, 0)), Math::max);
+        long earlierMergeCount = start.earlierReports().stream()
+                .filter(report -> target.nodeRegions().containsKey(report.nodeName()))
+                .flatMap(report -> report.status().stream())
+                .mapToLong(status -> status.getCountersOrDefault(MERGE_COUNTER, 0))
+                .sum();
+        double mergeCount = sumStatuses(status -> status.getCountersOrDefault(MERGE_COUNTER, 0)) - earlierMergeCount;
+        figures.merge(ScaleFigure.MERGES, Math.max(0, mergeCount), Math::max);
+    }
+
+    /** Keeps the first time at which all shards of a node met {@code condition}. */
+    private static void recordNodeTimes(
+            Map<String, Double> secondsByNode,
+            List<ShardReport> reports,
+            Predicate<ShardReport> condition,
+            double seconds) {
+        reports.stream().collect(Collectors.groupingBy(ShardReport::nodeName)).forEach((node, shards) -> {
+            if (shards.stream().allMatch(condition)) {
+                secondsByNode.putIfAbsent(node, seconds);
+            }
+        });
     }
 
     private double sumStatuses(ToDoubleFunction<ShardStatus> figure) {

@@ -358,8 +358,11 @@ final class RequestRunner {
         }
 
         private void finishRequest(RequestStatistics statistics, long receivedNanos) {
-            long waitNanos =
-                    faults.possibleQuorumLosses().findLongestGapNanos(jurisdictionMask, scheduledNanos, receivedNanos);
+            // An attempt that starts shortly before the timeout can outlast it, but the application has stopped
+            // waiting.
+            long waitNanos = Math.min(
+                    REQUEST_TIMEOUT_NANOS,
+                    faults.possibleQuorumLosses().findLongestGapNanos(jurisdictionMask, scheduledNanos, receivedNanos));
             if (isWrite) {
                 statistics.recordWriteWait(residence.hasMovedSince(changeStamp), waitNanos);
             } else {

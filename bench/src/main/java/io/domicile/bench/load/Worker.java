@@ -28,7 +28,7 @@ final class Worker {
     /** A closed loop runs after each batch of responses, and otherwise only for its timers. */
     private static final long CLOSED_LOOP_TIMER_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
-    /** Requests are dropped once those of this many seconds are outstanding in one jurisdiction. */
+    /** Requests are dropped once those of this many seconds at the peak rate are outstanding in one jurisdiction. */
     private static final double MAX_BACKLOG_SECONDS = 2.5;
 
     /** Arrivals are drawn this early, so that one for another worker is there when it is due, even if this one is delayed. */
@@ -108,8 +108,14 @@ final class Worker {
                                 * assignment.slices().get(index).share())
                         .sum()
                 / totalWeight;
+        double peakRate = workload.rate()
+                * share
+                * workload.streams().stream()
+                        .mapToDouble(RequestStream::getPeakRateFactor)
+                        .max()
+                        .orElseThrow();
         int outstandingLimit = isOpenLoop
-                ? Math.max(MIN_OUTSTANDING_LIMIT, (int) (workload.rate() * share * MAX_BACKLOG_SECONDS))
+                ? Math.max(MIN_OUTSTANDING_LIMIT, (int) (peakRate * MAX_BACKLOG_SECONDS))
                 : Integer.MAX_VALUE;
         runner = new RequestRunner(context, tasks, recorder, outstandingLimit);
         placements = new PlacementDriver(context, tasks, runner, moveSampler, random);

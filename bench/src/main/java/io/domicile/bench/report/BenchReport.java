@@ -12,8 +12,11 @@ import org.jspecify.annotations.Nullable;
  * The result of a run. Jackson maps it to JSON, and docs/benchmark.md describes the fields.
  *
  * @param passed there is no violation and no failed limit
- * @param isVoid only latency limits failed, on one machine whose host withheld more than half a core
+ * @param holds the same, apart from the three latency percentiles
+ * @param isVoid only latency limits failed, on one machine whose host withheld more than half a core; or starved
+ *     generators had more than a fifth of the requests
  * @param violationCount the number of wrong answers and broken promises
+ * @param startEpochSeconds the Unix time at which the measured time starts
  * @param serverCpuSeconds null if the nodes are remote
  * @param stealCores of the generator's machine; null if its kernel does not report steal
  * @param deviceBytesPerWrite null if the nodes are remote or on no block device, or no write was acknowledged
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 public record BenchReport(
         int formatVersion,
         boolean passed,
+        boolean holds,
         @JsonProperty("void") boolean isVoid,
         double goodputPerSecond,
         long violationCount,
@@ -33,6 +37,7 @@ public record BenchReport(
         Settings settings,
         RunLimits limits,
         double loadSeconds,
+        double startEpochSeconds,
         @Nullable Double serverCpuSeconds,
         @Nullable Double operationsPerServerCpuSecond,
         double generatorCpuSeconds,
@@ -45,6 +50,7 @@ public record BenchReport(
         Faults faults,
         Map<ScaleFigure, Double> scale,
         @Nullable ByteSearch byteSearch,
+        List<Generator> generators,
         Traffic traffic) {
     public static final int FORMAT_VERSION = 1;
 
@@ -120,6 +126,25 @@ public record BenchReport(
             List<Window> windows) {}
 
     /**
+     * One generator's part of the run. The counts and percentiles omit its starved windows.
+     *
+     * @param starvedWindows the indexes of the windows in which its host withheld over a quarter of its cores, and of
+     *     each following window
+     */
+    public record Generator(
+            int index,
+            double loadSeconds,
+            double cpuSeconds,
+            @Nullable Double stealCores,
+            Percentiles lag,
+            long offeredCount,
+            long missCount,
+            Percentiles readOverFloor,
+            List<Integer> starvedWindows,
+            long starvedOfferedCount,
+            long starvedMissCount) {}
+
+    /**
      * Re-homes and moves.
      *
      * @param skippedCount changes that were due while nearly every customer already had one
@@ -156,6 +181,13 @@ public record BenchReport(
             String target,
             double seconds,
             boolean caughtUp,
+            @Nullable Double liveSeconds,
+            Map<String, NodeReturn> nodes) {}
+
+    /** The seconds until one node answered, had caught up and led its groups. Each is null if it did not during the run. */
+    public record NodeReturn(
+            @Nullable Double answerSeconds,
+            @Nullable Double caughtUpSeconds,
             @Nullable Double liveSeconds) {}
 
     /** What happened in the intervals in which no fault explains an election. */

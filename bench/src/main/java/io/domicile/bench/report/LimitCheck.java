@@ -32,8 +32,8 @@ final class LimitCheck {
         return List.copyOf(failures);
     }
 
-    boolean hasOnlyLatencyFailures() {
-        return latencyFailureCount > 0 && latencyFailureCount == failures.size();
+    boolean meetsLimitsApartFromLatency() {
+        return latencyFailureCount == failures.size();
     }
 
     void checkTraffic(BenchReport.Traffic traffic, LatencyBaseline baseline) {

@@ -1,6 +1,7 @@
 package io.domicile.bench.report;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.domicile.bench.FaultAction;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param serverCpuSeconds 0 if the nodes are remote
  * @param stealCores null if the kernel does not report steal
+ * @param windowStealFractions the fraction of its cores that the generator's host withheld in each window
  * @param deviceBytes null if the nodes are remote or on no block device
  * @param scale NaN for what did not finish
  * @param byteSearch null if the nodes are remote
@@ -37,9 +40,11 @@ public record RunResult(
         Map<String, Long> violationCounts,
         List<String> violationExamples,
         double loadSeconds,
+        double startEpochSeconds,
         double serverCpuSeconds,
         double generatorCpuSeconds,
         @Nullable Double stealCores,
+        List<Double> windowStealFractions,
         @Nullable Long deviceBytes,
         @Nullable ServerCosts serverCosts,
         WriteStages writeStages,
@@ -49,10 +54,12 @@ public record RunResult(
         Map<ScaleFigure, Double> scale,
         BenchReport.@Nullable ByteSearch byteSearch,
         TrafficStatistics traffic) {
-    public static final int FORMAT_VERSION = 5;
+    public static final int FORMAT_VERSION = 6;
 
     /** With more steal, the latencies of a run on one machine are those of its host. */
     private static final double MAX_STEAL_CORES = 0.5;
+
+    private static final double MAX_STARVED_REQUEST_FRACTION = 0.2;
 
     private static final ObjectMapper MAPPER =
             Json.createMapper().setVisibility(PropertyAccessor.FIELD, Visibility.ANY);
@@ -73,9 +80,15 @@ public record RunResult(
 
     /** Merges the results of a run's generators, which are in the order of their indexes, and judges the run. */
     public static BenchReport createReport(List<RunResult> results, RunLimits limits, LatencyBaseline baseline) {
-        BenchReport.Traffic traffic = TrafficStatistics.mergeStatistics(
-                        results.stream().map(RunResult::traffic).toList())
+        List<GeneratorWindows> generatorWindows =
+                results.stream().map(GeneratorWindows::new).toList();
+        BenchReport.Traffic traffic = TrafficStatistics.mergeStatistics(generatorWindows.stream()
+                        .map(GeneratorWindows::getJudgedTraffic)
+                        .toList())
                 .summarize();
+        List<BenchReport.Generator> generators = IntStream.range(0, results.size())
+                .mapToObj(index -> generatorWindows.get(index).summarize(index))
+                .toList();
         BenchReport.Faults faults =
                 mergeFaults(results.stream().map(RunResult::faults).toList());
         PlacementStatistics placements = new PlacementStatistics();
@@ -103,8 +116,15 @@ public record RunResult(
             check.checkByteSearch(byteSearch, settings.customers());
         }
         Double stealCores = findMaximumOrNull(results, RunResult::stealCores);
-        boolean isOnOneMachine = byteSearch != null;
-        boolean hasHighSteal = stealCores != null && stealCores > MAX_STEAL_CORES;
+        boolean hasHighSteal =
+                results.getFirst().isOnOneMachine() && stealCores != null && stealCores > MAX_STEAL_CORES;
+        long starvedCount = generators.stream()
+                .mapToLong(BenchReport.Generator::starvedOfferedCount)
+                .sum();
+        boolean isStarved = starvedCount
+                > MAX_STARVED_REQUEST_FRACTION * (starvedCount + traffic.total().offeredCount());
+        boolean holds = violationCount == 0 && check.meetsLimitsApartFromLatency() && !isStarved;
+        boolean hasPassed = holds && check.listFailures().isEmpty();
         List<String> notes = new ArrayList<>(results.stream()
                 .flatMap(result -> result.notes.stream())
                 .distinct()
@@ -120,8 +140,9 @@ public record RunResult(
                 results.stream().mapToDouble(RunResult::serverCpuSeconds).max().orElseThrow();
         return new BenchReport(
                 BenchReport.FORMAT_VERSION,
-                violationCount == 0 && check.listFailures().isEmpty(),
-                violationCount == 0 && check.hasOnlyLatencyFailures() && isOnOneMachine && hasHighSteal,
+                hasPassed,
+                holds,
+                violationCount == 0 && (isStarved || (holds && !hasPassed && hasHighSteal)),
                 traffic.total().goodputPerSecond(),
                 violationCount,
                 violationCounts,
@@ -131,6 +152,7 @@ public record RunResult(
                 settings,
                 limits,
                 results.stream().mapToDouble(RunResult::loadSeconds).max().orElseThrow(),
+                results.getFirst().startEpochSeconds,
                 serverCpuSeconds > 0 ? serverCpuSeconds : null,
                 serverCpuSeconds > 0 ? traffic.total().answerCount() / serverCpuSeconds : null,
                 results.stream().mapToDouble(RunResult::generatorCpuSeconds).sum(),
@@ -149,7 +171,13 @@ public record RunResult(
                 faults,
                 scale,
                 byteSearch,
+                generators,
                 traffic);
+    }
+
+    @JsonIgnore
+    boolean isOnOneMachine() {
+        return byteSearch != null;
     }
 
     private static Map<ScaleFigure, Double> mergeScaleFigures(

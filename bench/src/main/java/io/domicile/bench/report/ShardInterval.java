@@ -4,6 +4,7 @@ import io.domicile.bench.workload.ScaleFigure;
 import io.domicile.client.ShardReport;
 import io.domicile.protocol.wire.ShardStatus;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -11,21 +12,31 @@ import java.util.stream.Stream;
 
 /** The statuses of a shard around the measured time. {@code start} is empty if its process is newer. */
 public record ShardInterval(String name, ShardStatus start, ShardStatus end) {
-    /** Adds the figures that follow from the counters of the shards that answered at {@code end}. */
-    public static void recordFigures(
-            ServerCosts.Snapshot start, ServerCosts.Snapshot end, Map<ScaleFigure, Double> figures) {
-        List<ShardInterval> shards = listIntervals(start, end);
-        shards.forEach(shard -> ScaleFigure.LOOP_STEP_MILLIS.recordWorst(figures, shard.findLongestStepMillis()));
+    /** Adds the figures that follow from the counters of the shards that answered in the last of {@code snapshots}. */
+    public static void recordFigures(List<ServerCosts.Snapshot> snapshots, Map<ScaleFigure, Double> figures) {
+        listObservedIntervals(snapshots)
+                .forEach(shard -> ScaleFigure.LOOP_STEP_MILLIS.recordWorst(figures, shard.findLongestStepMillis()));
+        List<ShardInterval> shards = listIntervals(snapshots.getFirst(), snapshots.getLast());
         double servedCount = sumIncreases(shards, "operations_served");
         ScaleFigure.EXTRA_REQUESTS_PER_OPERATION.recordWorst(
                 figures, sumIncreases(shards, "requests") / servedCount - 1);
     }
 
     /** Returns a note that names the step of {@link ScaleFigure#LOOP_STEP_MILLIS}, if its node reports names. */
-    public static Optional<String> describeLongestStep(ServerCosts.Snapshot start, ServerCosts.Snapshot end) {
-        return listIntervals(start, end).stream()
+    public static Optional<String> describeLongestStep(List<ServerCosts.Snapshot> snapshots) {
+        return listObservedIntervals(snapshots)
                 .max(Comparator.comparingDouble(ShardInterval::findLongestStepMillis))
                 .flatMap(ShardInterval::describeLongestStep);
+    }
+
+    /** Each interval starts at the first snapshot of the shard's last process, so it omits the steps of a start. */
+    private static Stream<ShardInterval> listObservedIntervals(List<ServerCosts.Snapshot> snapshots) {
+        Map<String, ShardInterval> intervals = new LinkedHashMap<>();
+        snapshots.stream()
+                .flatMap(snapshot -> listIntervals(snapshot, snapshots.getLast()).stream())
+                .filter(interval -> interval.start.hasNodeCosts())
+                .forEach(interval -> intervals.putIfAbsent(interval.name, interval));
+        return intervals.values().stream();
     }
 
     static List<ShardInterval> listIntervals(ServerCosts.Snapshot start, ServerCosts.Snapshot end) {

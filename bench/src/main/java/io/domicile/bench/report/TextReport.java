@@ -54,6 +54,10 @@ final class TextReport {
         appendPaths("Writes over the p99 limit", traffic.total().writePaths());
         appendLine("");
         appendEvents();
+        if (settings.generatorCount() > 1
+                || !report.generators().getFirst().starvedWindows().isEmpty()) {
+            report.generators().forEach(this::appendGenerator);
+        }
         appendList("Notes", report.notes());
         appendList("Failed limits", report.failedLimits());
         appendList("Violations " + report.violationCounts(), report.violationExamples());
@@ -131,6 +135,18 @@ final class TextReport {
                     "Byte search: %,d MiB on %d nodes, %,d customers found in their own jurisdiction",
                     search.byteCount() >> 20, search.nodeCount(), search.residentsFound());
         }
+    }
+
+    private void appendGenerator(BenchReport.Generator generator) {
+        appendLine(
+                "Generator %d: lag p99 %,.1f ms, %,d misses of %,d requests; not judged in starved windows %s: %,d of %,d",
+                generator.index(),
+                generator.lag().p99Millis(),
+                generator.missCount(),
+                generator.offeredCount(),
+                generator.starvedWindows(),
+                generator.starvedMissCount(),
+                generator.starvedOfferedCount());
     }
 
     private void appendTable(String title, Map<String, Figures> rows) {

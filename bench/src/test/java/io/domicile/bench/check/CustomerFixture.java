@@ -31,7 +31,7 @@ final class CustomerFixture {
 
     static Customer createCustomer(int index) {
         Customer customer = new Customer(CONTENTS, index, COHORT, "eu", new Residence(0, 0));
-        customer.initializeAccount(LOADED_VERSION);
+        customer.initializeAccount(LOADED_VERSION, Account.INITIAL_BALANCE);
         customer.initializeRecord(0, LOADED_VERSION);
         customer.initializeRecord(1, LOADED_VERSION);
         return customer;

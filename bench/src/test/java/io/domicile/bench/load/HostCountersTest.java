@@ -22,7 +22,7 @@ class HostCountersTest {
 
         assertThat(IntStream.range(0, stealSeconds.length)
                         .filter(second -> monitor.shouldSpin(
-                                new HostCounters(RunClock.toNanos(second - 3), stealSeconds[second], null))))
+                                new HostCounters(RunClock.toNanos(second - 3), 8, stealSeconds[second], null))))
                 .containsExactly(2, 3, 4, 5, 6);
     }
 

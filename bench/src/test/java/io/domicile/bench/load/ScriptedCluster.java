@@ -42,6 +42,7 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
 
     final List<LocalNode> localNodes = new ArrayList<>();
     final List<String> injectedSteps = new ArrayList<>();
+    boolean hasExternalFaults;
     double catchUpSeconds = 10;
     double leadSeconds = 30;
     double rehomeSeconds = 0.01;
@@ -72,7 +73,21 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
     }
 
     @Override
+    public boolean hasExternalFaults() {
+        return hasExternalFaults;
+    }
+
+    @Override
     public void injectFault(FaultAction action, String target) {
+        if (!hasExternalFaults) {
+            applyFault(action, target);
+            if (action != FaultAction.SLOW && !action.changesMembership()) {
+                clock.sleepUntil(clock.getNanos() + RunClock.toNanos(INJECTION_SECONDS));
+            }
+        }
+    }
+
+    void applyFault(FaultAction action, String target) {
         injectedSteps.add(action + " " + target);
         if (action == FaultAction.SLOW || action.changesMembership()) {
             return;
@@ -85,7 +100,6 @@ final class ScriptedCluster implements BenchCluster, ClusterClients {
                 electionCounts.remove(node);
             }
         }
-        clock.sleepUntil(clock.getNanos() + RunClock.toNanos(INJECTION_SECONDS));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.domicile.bench.load;
 
 import io.domicile.bench.FaultAction;
+import io.domicile.bench.check.Account;
 import io.domicile.bench.check.CheckedRequest;
 import io.domicile.bench.check.ContentGenerator;
 import io.domicile.bench.check.Customer;
@@ -56,6 +57,7 @@ final class ScriptedRun {
     BenchReport.ByteSearch byteSearch = new BenchReport.ByteSearch(9, 1, CUSTOMER_COUNT);
     double rate = 1000;
     double stealCores;
+    List<Double> windowStealFractions = List.of();
     long deviceBytes;
 
     private final ContentGenerator contents = new ContentGenerator(1);
@@ -117,7 +119,7 @@ final class ScriptedRun {
         Residence residence = new Residence(RegionMap.getJurisdiction(region), region % 3);
         Customer customer =
                 new Customer(contents, customerCount++, bank.getCohort("retail"), home.substring(0, 2), residence);
-        customer.initializeAccount(1);
+        customer.initializeAccount(1, Account.INITIAL_BALANCE);
         return customer;
     }
 
@@ -214,9 +216,11 @@ final class ScriptedRun {
                 violations.getCounts(),
                 violations.getExamples(),
                 1,
+                0,
                 1,
                 1,
                 stealCores,
+                windowStealFractions,
                 deviceBytes,
                 null,
                 WriteStages.computeStages(List.of()),

@@ -33,8 +33,16 @@ class RunResultTest {
         BenchReport expected = RunResult.createReport(
                 List.of(createResult(request -> true, Map.of(), NO_FAULTS)), RunLimits.DEFAULT, LatencyBaseline.NONE);
         assertThat(expected.traffic().total().writeLatency().count()).isGreaterThan(REQUEST_COUNT / 3);
-        assertThat(RunResult.createReport(shares, RunLimits.DEFAULT, LatencyBaseline.NONE))
+        BenchReport merged = RunResult.createReport(shares, RunLimits.DEFAULT, LatencyBaseline.NONE);
+        assertThat(merged)
+                .usingRecursiveComparison()
+                .ignoringFields("generators")
                 .isEqualTo(expected);
+        assertThat(merged.generators()).hasSize(3);
+        assertThat(merged.generators().stream()
+                        .mapToLong(BenchReport.Generator::missCount)
+                        .sum())
+                .isEqualTo(expected.traffic().total().missCount());
     }
 
     @Test
@@ -64,7 +72,7 @@ class RunResultTest {
     private static BenchReport.Faults createFaults(double catchUpSeconds, int electionCount) {
         return new BenchReport.Faults(
                 List.of(),
-                List.of(new BenchReport.CatchUp("eu-1", catchUpSeconds, true, null)),
+                List.of(new BenchReport.CatchUp("eu-1", catchUpSeconds, true, null, Map.of())),
                 new BenchReport.Elections(electionCount, 0, 0));
     }
 
@@ -90,7 +98,9 @@ class RunResultTest {
                 1,
                 0,
                 0,
+                0,
                 0.25,
+                List.of(),
                 1L << 30,
                 null,
                 WriteStages.computeStages(List.of()),

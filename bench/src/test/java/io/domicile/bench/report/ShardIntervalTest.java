@@ -17,13 +17,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class ShardIntervalTest {
     @ParameterizedTest
-    @CsvSource({"1, 10, 0.5", "2, 1000, 0.25"})
-    void omitsWhatPrecedesStartUnlessProcessIsNewer(
+    @CsvSource({"1, 10, 0.5", "2, 2, 0.25"})
+    void omitsStepsBeforeFirstSnapshotOfProcess(
             long startedAtMillis, double expectedStepMillis, double expectedExtraRequests) {
         Map<ScaleFigure, Double> figures = new EnumMap<>(ScaleFigure.class);
         ShardInterval.recordFigures(
-                createSnapshot(1, 100, 100, List.of(5L, 1L, 1L)),
-                createSnapshot(startedAtMillis, 250, 200, List.of(9L, 2L, 1L)),
+                List.of(
+                        createSnapshot(1, 100, 100, List.of(5L, 1L, 1L)),
+                        createSnapshot(startedAtMillis, 200, 150, List.of(7L, 2L, 1L)),
+                        createSnapshot(startedAtMillis, 250, 200, List.of(9L, 2L, 1L))),
                 figures);
         assertThat(figures)
                 .containsEntry(ScaleFigure.LOOP_STEP_MILLIS, expectedStepMillis)
@@ -32,9 +34,9 @@ class ShardIntervalTest {
 
     @Test
     void namesLongestStepSinceStart() {
-        assertThat(ShardInterval.describeLongestStep(
+        assertThat(ShardInterval.describeLongestStep(List.of(
                         createSnapshot(1, 100, 100, List.of(5L, 1L, 1L)),
-                        createSnapshot(1, 250, 200, List.of(9L, 2L, 1L))))
+                        createSnapshot(1, 250, 200, List.of(9L, 2L, 1L)))))
                 .contains(
                         "The longest step of a loop was 'flush' on shard 0 of node, with at most 10.0 ms of CPU time.");
     }

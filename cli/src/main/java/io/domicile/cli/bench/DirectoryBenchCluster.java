@@ -29,9 +29,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The load generator's view of a cluster directory. */
 public final class DirectoryBenchCluster implements BenchCluster {
-    /** The time within which the operator applies an external fault. Clients must not learn of it earlier. */
-    private static final Duration EXTERNAL_FAULT_DELAY = Duration.ofSeconds(1);
-
     private static final Duration TIME_SLICE = Duration.ofNanos(500_000);
 
     private final ClusterDirectory directory;
@@ -55,6 +52,11 @@ public final class DirectoryBenchCluster implements BenchCluster {
     @Override
     public boolean canInjectFaults() {
         return canInjectFaults;
+    }
+
+    @Override
+    public boolean hasExternalFaults() {
+        return localFaults == null;
     }
 
     @Override
@@ -96,9 +98,7 @@ public final class DirectoryBenchCluster implements BenchCluster {
 
     @Override
     public void injectFault(FaultAction action, String target) throws IOException, InterruptedException {
-        if (localFaults == null) {
-            Thread.sleep(EXTERNAL_FAULT_DELAY);
-        } else {
+        if (localFaults != null) {
             localFaults.injectFault(action, target);
         }
     }
