@@ -188,4 +188,10 @@ public final class Requests {
         }
         return false;
     }
+
+    /** Returns whether a re-home, a move or an erasure expects {@link Limits#QUERY_EPOCH}. */
+    public static boolean isEpochQuery(Request request) {
+        return request.getRehome().getExpectedEpoch() == Limits.QUERY_EPOCH
+                || request.getStartMove().getExpectedEpoch() == Limits.QUERY_EPOCH;
+    }
 }

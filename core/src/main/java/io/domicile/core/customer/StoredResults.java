@@ -2,6 +2,7 @@ package io.domicile.core.customer;
 
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.ProtoReader;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
@@ -11,6 +12,8 @@ import io.domicile.protocol.wire.StoredResult;
 
 /** Reads and edits the records that have a {@link StoredResult}. */
 public final class StoredResults {
+    private static final int COUNTER_TAG = (StoredResult.COUNTER_FIELD_NUMBER << 3) | ProtoReader.VARINT;
+
     /** Distinguishes a key of an export page from a marker, which has no response. */
     private static final ByteString EXPORTED_RESPONSE = Response.newBuilder()
             .setFailure(Failure.getDefaultInstance())
@@ -75,6 +78,19 @@ public final class StoredResults {
 
     public static StoredRecord dropLargeResponse(StoredRecord record) {
         return replaceResponse(record, "an earlier attempt has run, and a restore has dropped its large result");
+    }
+
+    /** Returns {@code StoredResult.counter}, without decoding the response. */
+    public static long readCounter(Slice encodedResult) {
+        ProtoReader reader = new ProtoReader().wrap(encodedResult);
+        while (reader.hasRemaining()) {
+            int tag = reader.readTag();
+            if (tag == COUNTER_TAG) {
+                return reader.readVarint();
+            }
+            reader.skipField(tag);
+        }
+        return 0;
     }
 
     private static StoredResult decodeResult(StoredRecord record) {

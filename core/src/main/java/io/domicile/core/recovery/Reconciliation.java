@@ -9,7 +9,7 @@ import io.domicile.core.raft.GroupRestart;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.replica.Partition;
-import io.domicile.core.request.CreationResults;
+import io.domicile.core.result.ResultStore;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.state.Customers;
@@ -548,7 +548,7 @@ final class Reconciliation {
         boolean removesRecords = outcome == CustomerResolver.Outcome.DEPARTED
                 || (outcome == CustomerResolver.Outcome.LOST && Customers.isResident(header));
         if (removesRecords
-                && !CreationResults.tryRecordRecoveredSummary(customers.getStore(), digest, jurisdiction, change)
+                && !ResultStore.tryKeepCreationResult(customers.getStore(), digest, jurisdiction, change)
                 && awaitsRepair(digest)) {
             return false;
         }

@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.core.customer.Failures;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.HybridClock;
 import io.domicile.protocol.codec.RequestView;

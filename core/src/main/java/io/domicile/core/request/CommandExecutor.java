@@ -1,12 +1,14 @@
 package io.domicile.core.request;
 
 import io.domicile.core.customer.ExpiredRecordException;
+import io.domicile.core.customer.Failures;
 import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.core.feed.CustomerChangeReader;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.move.Locator;
 import io.domicile.core.move.MoveDriver;
+import io.domicile.core.result.ResultStore;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -53,7 +55,7 @@ public final class CommandExecutor {
     private final Locator locator;
     private final ExportSessions exports;
     private final ResponseWriter responses;
-    private final Deduplicator deduplicator;
+    private final ResultStore results;
     private final PlacementCommands placements;
     private final HomeAdvisor homeAdvisor;
     private final ReadExecutor reads;
@@ -83,7 +85,7 @@ public final class CommandExecutor {
         this.incarnations = incarnations;
         this.locator = locator;
         this.exports = exports;
-        deduplicator = new Deduplicator(localShard, settings, clock, counters, steadyClock);
+        results = new ResultStore(localShard, settings, clock, counters, steadyClock, store);
         homeAdvisor = new HomeAdvisor(localShard, settings, clock);
         placements = new PlacementCommands(localShard, clock, counters, incarnations, driver, store);
         reads = new ReadExecutor(
@@ -95,7 +97,7 @@ public final class CommandExecutor {
                 counters,
                 health,
                 store,
-                deduplicator,
+                results,
                 placements,
                 new PartExecutor(localShard, counters, incarnations),
                 responses);
@@ -119,7 +121,7 @@ public final class CommandExecutor {
 
     /** Returns the size of the records that all requests have read. */
     long getReadByteCount() {
-        return reads.getReadByteCount() + writes.getReadByteCount() + deduplicator.getReadByteCount();
+        return reads.getReadByteCount() + writes.getReadByteCount() + results.getReadByteCount();
     }
 
     long getLargeBlockByteCount() {
@@ -153,7 +155,7 @@ public final class CommandExecutor {
         }
         TrialReads.readRecords(store, request);
         if (request.isWrite()) {
-            deduplicator.tryReads(store, request);
+            results.tryReads(request);
         }
     }
 
@@ -273,7 +275,7 @@ public final class CommandExecutor {
                 && !QuarantineCommands.acceptsRequest(customer, request.toMessage())) {
             counters.count(Counter.OPERATIONS_REFUSED, request.isDataOperation() ? 1 : 0);
             responses.sendResponse(
-                    responder, request.getCallId(), Failures.describeQuarantine(customer.getPlacement()));
+                    responder, request.getCallId(), Refusals.describeQuarantine(customer.getPlacement()));
         } else if (resident && awaitsAcceptance(customer, request)) {
             acceptRollback(customer);
             return false;
@@ -414,12 +416,12 @@ public final class CommandExecutor {
         Request request = view.toMessage();
         Response.Builder response = null;
         if (request.hasCreateCustomer()) {
-            response = CreationResults.findAnswer(customer.getPlacement(), request);
+            response = results.findTombstoneAnswer(customer, view);
             if (response == null) {
                 response = placements.create(customer, request.getCreateCustomer(), customer.createChange());
             }
         } else if (request.hasStartMove()) {
-            response = deduplicator.findMoveAnswer(customer, view);
+            response = results.findTombstoneAnswer(customer, view);
             Response.Builder departure = response != null ? null : placements.findDeparture(customer, request);
             if (departure != null && PlacementCommands.mayFollowDeparture(request)) {
                 answerIfAtDestination(customer, request, departure, responder);
@@ -459,7 +461,7 @@ public final class CommandExecutor {
     }
 
     private Response.Builder describeAbsence(OwnedCustomer customer, Request request) {
-        return Failures.describeAbsence(
+        return Refusals.describeAbsence(
                 customer.getAppliedHeader(),
                 request.getIssuer(),
                 localShard.getJurisdiction().name());

@@ -1,8 +1,8 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.RecordReader;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.request.TransactionEvaluator.RecordReader;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;

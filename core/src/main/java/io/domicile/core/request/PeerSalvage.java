@@ -1,7 +1,9 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.replica.Partition;
@@ -97,8 +99,8 @@ final class PeerSalvage {
         }
         return ResultKeys.isResultKey(Slice.copyOf(first.getKey()))
                         && Long.compareUnsigned(
-                                        Deduplicator.readCounter(Slice.copyOf(second.getValue())),
-                                        Deduplicator.readCounter(Slice.copyOf(first.getValue())))
+                                        StoredResults.readCounter(Slice.copyOf(second.getValue())),
+                                        StoredResults.readCounter(Slice.copyOf(first.getValue())))
                                 > 0
                 ? second
                 : first;

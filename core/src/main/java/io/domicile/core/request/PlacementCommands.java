@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.move.MoveDriver;
@@ -321,7 +322,7 @@ final class PlacementCommands {
                 && (!command.hasExpectedEpoch()
                         || command.getExpectedEpoch() + 1
                                 == customer.getPlacement().getEpoch());
-        if (!request.getIdempotencyKeyDigest().isEmpty() && !isPlainErasure && !isEpochQuery(request)) {
+        if (!request.getIdempotencyKeyDigest().isEmpty() && !isPlainErasure && !Requests.isEpochQuery(request)) {
             return null;
         }
         Move move = Moves.find(customer.getPlacement(), customer.getPlacement().getAttempt());
@@ -339,14 +340,8 @@ final class PlacementCommands {
         return !Requests.isErase(request) && !namesEpoch(request) && request.getExpectedPlacementVersion() == 0;
     }
 
-    /** Returns whether a re-home, a move or an erasure expects {@link Limits#QUERY_EPOCH}. */
-    static boolean isEpochQuery(Request request) {
-        return request.getRehome().getExpectedEpoch() == Limits.QUERY_EPOCH
-                || request.getStartMove().getExpectedEpoch() == Limits.QUERY_EPOCH;
-    }
-
     private static boolean namesEpoch(Request request) {
-        return request.getStartMove().hasExpectedEpoch() && !isEpochQuery(request);
+        return request.getStartMove().hasExpectedEpoch() && !Requests.isEpochQuery(request);
     }
 
     Response.Builder getMove(OwnedCustomer customer, int attempt) {

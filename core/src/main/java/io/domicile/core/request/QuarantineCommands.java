@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.protocol.Quarantine;

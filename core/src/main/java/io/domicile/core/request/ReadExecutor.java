@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.RecordReader;
 import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.core.feed.CustomerChangeReader;
 import io.domicile.core.host.Responder;
@@ -30,7 +31,7 @@ final class ReadExecutor {
     private final ExportSessions exports;
     private final MoveDriver driver;
     private final TransactionEvaluator evaluator = new TransactionEvaluator();
-    private final TransactionEvaluator.RecordReader recordReader = this::readRecord;
+    private final RecordReader recordReader = this::readRecord;
     private long digestHigh;
     private long digestLow;
 

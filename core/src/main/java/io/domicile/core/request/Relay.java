@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.core.customer.Failures;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.RemoteReplica;

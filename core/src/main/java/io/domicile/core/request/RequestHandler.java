@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.Failures;
 import io.domicile.core.feed.FeedService;
 import io.domicile.core.host.Responder;
 import io.domicile.core.listing.CustomerLister;
@@ -460,7 +461,7 @@ public final class RequestHandler {
                     && !request.getIssuer().isEmpty()
                     && !request.toMessage().hasCreateCustomer()) {
                 // Without a leader this replica may have missed an arrival, so it passes on the hint but no refusal.
-                Failure absence = Failures.describeAbsence(
+                Failure absence = Refusals.describeAbsence(
                                 header,
                                 request.toMessage().getIssuer(),
                                 localShard.getJurisdiction().name())

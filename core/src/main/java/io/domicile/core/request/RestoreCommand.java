@@ -7,6 +7,7 @@ import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_UNFIN
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.StoredResults;
@@ -14,6 +15,7 @@ import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.Timers;
 import io.domicile.core.customer.UndoneWrites;
 import io.domicile.core.feed.WriteDetector;
+import io.domicile.core.result.ResultStore;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -60,7 +62,7 @@ final class RestoreCommand {
     private final Counters counters;
     private final RecordStore store;
     private final PlacementCommands placements;
-    private final long keyRetentionMillis;
+    private final ResultStore resultStore;
 
     RestoreCommand(
             LocalShard localShard,
@@ -68,11 +70,11 @@ final class RestoreCommand {
             Counters counters,
             RecordStore store,
             PlacementCommands placements,
-            long keyRetentionMillis) {
+            ResultStore resultStore) {
         this.localShard = localShard;
         this.incarnations = incarnations;
         writeDetector = new WriteDetector(store);
-        this.keyRetentionMillis = keyRetentionMillis;
+        this.resultStore = resultStore;
         this.counters = counters;
         this.store = store;
         this.placements = placements;
@@ -288,7 +290,7 @@ final class RestoreCommand {
             history = UndoneWrites.addRestore(history, earlierRestores, restore.build());
             change.addMutations(history);
         }
-        long expiryMillis = change.getHeader().getWatermarkMillis() + keyRetentionMillis;
+        long expiryMillis = change.getHeader().getWatermarkMillis() + resultStore.computeKeyRetentionMillis();
         Slice earlierHistory = Slice.copyOf(part.getRestoreHistory());
         boolean addsEarlierVersion = false;
         for (StoredRecord result : part.getResultsList()) {
@@ -316,13 +318,7 @@ final class RestoreCommand {
             ListedResults.addResults(customer, part, expiryMillis, change);
             addsEarlierVersion |= part.getListedResultsList().stream().anyMatch(ResultKeys::isMarker);
         }
-        ImportedKeys.addResults(
-                part.getIdempotencyKeysList(),
-                /* isSingleCustomer= */ false,
-                reader,
-                version,
-                keyRetentionMillis,
-                change);
+        resultStore.restoreExportedKeys(part.getIdempotencyKeysList(), reader, change);
         if (addsEarlierVersion && !change.getClear()) {
             // A delta would miss those results. None spans a mutation of version 0.
             change.addMutations(createIdRecord(part));

@@ -3,6 +3,7 @@ package io.domicile.core.request;
 import io.domicile.core.catalog.Catalog;
 import io.domicile.core.customer.ExpiredRecordException;
 import io.domicile.core.customer.ExpiryContext;
+import io.domicile.core.customer.RecordReader;
 import io.domicile.core.customer.Timers;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;
@@ -30,12 +31,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TransactionEvaluator {
     private static final int MAX_INTEGER_BYTES = 20;
-
-    /** The state on which the transaction runs. */
-    interface RecordReader {
-        /** Points {@code target} at the record until the next call, or returns false if there is none. */
-        boolean readRecord(Slice key, RecordView target);
-    }
 
     private final Slice emptyValue = new Slice();
     private final RecordView storedRecord = new RecordView();

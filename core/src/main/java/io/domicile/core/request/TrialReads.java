@@ -29,6 +29,8 @@ final class TrialReads {
                         record.setNeedsValue(operation.needsValue()));
             }
         }
+        ImportRuns.readLastRunId(
+                (key, target) -> store.readRecord(view.getDigestHigh(), view.getDigestLow(), key, target), view);
         if (view.getCommandCase() == Request.CommandCase.START_MOVE) {
             store.getRecord(Requests.getDigest(view.toMessage()), SystemKeys.CREATION);
         }

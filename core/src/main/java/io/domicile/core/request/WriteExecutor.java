@@ -1,8 +1,10 @@
 package io.domicile.core.request;
 
 import io.domicile.core.catalog.Catalog;
+import io.domicile.core.customer.Failures;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardSettings;
+import io.domicile.core.result.ResultStore;
 import io.domicile.core.routing.LargePartLimiter;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
@@ -21,14 +23,12 @@ import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Change;
-import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.ImportKeys;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
-import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.TransactionPart;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.ReadLimitException;
@@ -76,7 +76,7 @@ final class WriteExecutor {
     private final Counters counters;
     private final ShardHealth health;
     private final RecordStore store;
-    private final Deduplicator deduplicator;
+    private final ResultStore results;
     private final PlacementCommands placements;
     private final RestoreCommand restores;
     private final PartExecutor parts;
@@ -95,7 +95,7 @@ final class WriteExecutor {
             Counters counters,
             ShardHealth health,
             RecordStore store,
-            Deduplicator deduplicator,
+            ResultStore results,
             PlacementCommands placements,
             PartExecutor parts,
             ResponseWriter responses) {
@@ -105,12 +105,11 @@ final class WriteExecutor {
         this.counters = counters;
         this.health = health;
         this.store = store;
-        this.deduplicator = deduplicator;
+        this.results = results;
         this.placements = placements;
         this.responses = responses;
         largeParts = new LargePartLimiter(health);
-        restores = new RestoreCommand(
-                localShard, incarnations, counters, store, placements, deduplicator.computeKeyRetentionMillis());
+        restores = new RestoreCommand(localShard, incarnations, counters, store, placements, results);
     }
 
     /** Returns false if the request must run again, after a lock or because its failure needs {@link OwnedCustomer#tryConfirmByQuorum}. */
@@ -137,7 +136,7 @@ final class WriteExecutor {
             responses.discardResponse();
             changeWriter.clear();
             evaluator.clear();
-            deduplicator.clear();
+            results.clear();
         }
     }
 
@@ -199,13 +198,12 @@ final class WriteExecutor {
             OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
         Response.Builder refusal =
                 request.hasTransaction() ? null : placements.checkAdmission(customer, request.toMessage());
-        Response.Builder answer = refusal == null ? findAnswer(customer, request) : null;
+        Response.Builder answer = refusal == null ? results.findAnswer(customer, request) : null;
         if (answer != null) {
             repeatAnswer(customer, request, answer.build(), response, responder);
             return;
         }
-        refusal = refusal != null ? refusal : deduplicator.checkDelay(customer, request);
-        refusal = refusal != null ? refusal : deduplicator.checkPendingKeys(customer::readLatestRecord, request);
+        refusal = refusal != null ? refusal : results.checkNewRequest(customer, request);
         if (refusal != null) {
             addLeaderState(customer, customer.getPlacement(), response);
             response.writeFields(refusal.build());
@@ -223,21 +221,6 @@ final class WriteExecutor {
         } else {
             executePlacementCommand(customer, request, response, responder);
         }
-    }
-
-    /** The read limit does not cover a stored result, since its refusal would deny a write that has taken effect. */
-    private Response.@Nullable Builder findAnswer(OwnedCustomer customer, RequestView request) {
-        store.setReadLimit(0);
-        Response.Builder answer = deduplicator.findAnswer(customer, request);
-        store.setReadLimit(request.computeReadLimit());
-        return answer;
-    }
-
-    private @Nullable Failure lookUpFirstKey(OwnedCustomer customer, RequestView request) {
-        store.setReadLimit(0);
-        Failure failure = deduplicator.lookUpFirstKey(customer::readLatestRecord, request);
-        store.setReadLimit(request.computeReadLimit());
-        return failure;
     }
 
     private void repeatAnswer(
@@ -300,9 +283,8 @@ final class WriteExecutor {
             return;
         }
         long version = header.getVersion() + (request.hasMutation() ? 1 : 0);
-        Failure failure = KeyMarkers.findMismatch(customer::readLatestRecord, request);
-        failure = failure != null ? failure : lookUpFirstKey(customer, request);
-        Response.Builder replay = failure == null ? KeyMarkers.findReplay(customer::readLatestRecord, request) : null;
+        Failure failure = results.checkPartOrder(customer, request);
+        Response.Builder replay = failure == null ? results.findMarkerAnswer(customer, request) : null;
         if (replay != null) {
             response.writeFields(replay.build());
             answerAfterPending(customer, request, response, responder);
@@ -331,7 +313,7 @@ final class WriteExecutor {
 
     /** Returns the size of the evaluated mutations, and of the result if the part stores it. */
     private long estimatePartBytes(RequestView request, ProtoWriter response) {
-        long byteCount = Deduplicator.usesKey(request) ? response.getLength() : 0;
+        long byteCount = ResultStore.usesKey(request) ? response.getLength() : 0;
         for (int index = 0; index < evaluator.getMutationCount(); index++) {
             RecordView mutation = evaluator.getMutation(index);
             byteCount += mutation.getKey().getLength() + mutation.getValue().getLength();
@@ -357,16 +339,10 @@ final class WriteExecutor {
         for (int index = 0; index < evaluator.getMutationCount(); index++) {
             evaluator.getMutation(index).writeTo(mutations, Change.MUTATIONS_FIELD_NUMBER);
         }
-        if (Deduplicator.usesKey(request)) {
-            deduplicator.addKeyedResult(
-                    request, response.getSlice(), localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL), mutations);
-        }
+        results.addPartResults(request, response.getSlice(), header, mutations);
         TransactionPart part = request.getPart();
         if (part.hasPrepare()) {
-            deduplicator.addPreparedMarker(part, mutations);
             parts.reserveLogSpace(customer, header);
-        } else {
-            deduplicator.addMarker(part, request.hasMutation(), header, mutations);
         }
         response.writeFixed64(Response.PART_TIME_FIELD_NUMBER, header.getCommitTime());
         response.writeFixed64(Response.BALLOT_FIELD_NUMBER, PartExecutor.getBallot(header));
@@ -387,7 +363,7 @@ final class WriteExecutor {
         Request command = request.toMessage();
         Change.Builder change = customer.createChange();
         Response.Builder answer = switch (command.getCommandCase()) {
-            case CREATE_CUSTOMER -> createCustomer(customer, command, change);
+            case CREATE_CUSTOMER -> placements.create(customer, command.getCreateCustomer(), change);
             case RELEASE_CUSTOMER -> QuarantineCommands.releaseCustomer(placements, customer.getPlacement(), change);
             case PREPARE_RESTORE ->
                 QuarantineCommands.prepareRestore(
@@ -409,37 +385,11 @@ final class WriteExecutor {
         }
 
         response.writeFields(answer.build());
-        StoredRecord result = deduplicator
-                .encodeResult(request, response.getSlice(), null, header)
-                .toMessage();
-        CustomerHeader.Builder newHeader = change.getHeaderBuilder()
-                .setLatestRequestMillis(header.getLatestRequestMillis())
-                .setRequestOffsetMillis(header.getRequestOffsetMillis());
-        if (command.hasStartMove() && newHeader.hasPlacement() && Deduplicator.isStoredUnderKey(request, null)) {
-            newHeader
-                    .getPlacementBuilder()
-                    .getMovesBuilderList()
-                    .getLast()
-                    .setIdempotencyKeyDigest(command.getIdempotencyKeyDigest())
-                    .setStoredResult(result.getValue());
-        }
-        if (!change.getClear() || command.hasRestoreRecords()) {
-            change.addMutations(result);
-        }
-        CreationResults.recordSummary(
-                customer, command, localShard.getJurisdiction().name(), change);
-
+        results.addCommandResult(customer, request, response.getSlice(), header, change);
         changeWriter.writeFields(change.build());
-        Placement placement = newHeader.hasPlacement() ? newHeader.getPlacement() : customer.getPlacement();
+        Placement placement =
+                change.getHeader().hasPlacement() ? change.getHeader().getPlacement() : customer.getPlacement();
         proposeEncodedChange(customer, request, placement, response, responder);
-    }
-
-    private Response.Builder createCustomer(OwnedCustomer customer, Request command, Change.Builder change) {
-        Response.Builder answer = placements.create(customer, command.getCreateCustomer(), change);
-        if (command.getAwaitsImportedKeys() && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
-            ImportedKeys.markPending(deduplicator.computeKeyRetentionMillis(), change);
-        }
-        return answer;
     }
 
     private Response.Builder importKeys(OwnedCustomer customer, ImportKeys command, Change.Builder change) {
@@ -448,16 +398,7 @@ final class WriteExecutor {
                     FailureCode.FAILURE_CODE_CONDITION_FAILED,
                     "idempotency_keys can be imported only after 'upgrade finalize'");
         }
-        ImportedKeys.addResults(
-                command.getIdempotencyKeysList(),
-                command.getIsSingleCustomer(),
-                customer::getLatestRecord,
-                change.getHeader().getVersion() + 1,
-                deduplicator.computeKeyRetentionMillis(),
-                change);
-        if (command.getIsLast()) {
-            ImportedKeys.clearPending(customer, change);
-        }
+        results.importKeys(customer, command, change);
         return placements.describe(customer.getPlacement());
     }
 
@@ -480,7 +421,7 @@ final class WriteExecutor {
             answerAfterPending(customer, request, response, responder);
             return;
         }
-        if (Deduplicator.isStoredUnderKey(request, failure)) {
+        if (ResultStore.isStoredUnderKey(request, failure)) {
             counters.count(Counter.FAILED_CONDITIONS_STORED);
         } else if (request.getAfterUnknownOutcome() && !isLookup(request)) {
             // An earlier attempt may still arrive. Recording the failure makes it definite.
@@ -497,16 +438,14 @@ final class WriteExecutor {
                 failure.toBuilder().setFenced(true).build());
         header.copyFrom(customer.getNextHeader());
         encodeHeaderAndResult(customer, request, failure, response);
-        if (request.hasPart() && Deduplicator.isStoredUnderKey(request, failure)) {
-            deduplicator.addMarker(request.getPart(), /* isWrite= */ false, header, changeWriter);
-        }
+        results.addFailureMarker(request, failure, header, changeWriter);
         proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
     }
 
     /** Starts the encoding of a change. Further mutations may follow. */
     private void encodeHeaderAndResult(
             OwnedCustomer customer, RequestView request, @Nullable Failure failure, ProtoWriter response) {
-        RecordView result = deduplicator.encodeResult(request, response.getSlice(), failure, header);
+        RecordView result = results.encodeResult(request, response.getSlice(), failure, header);
         customer.beginChange(changeWriter, header);
         result.writeTo(changeWriter, Change.MUTATIONS_FIELD_NUMBER);
     }
@@ -604,7 +543,7 @@ final class WriteExecutor {
 
     /** A replay writes nothing, and it is how a caller learns the outcome of a write from before the disks filled or stalled. */
     private boolean isReplay(OwnedCustomer customer, RequestView request) {
-        Response.Builder answer = findAnswer(customer, request);
+        Response.Builder answer = results.findAnswer(customer, request);
         return answer != null && answer.getFailure().getCode() != FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH;
     }
 }

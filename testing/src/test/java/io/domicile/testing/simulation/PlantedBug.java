@@ -327,7 +327,7 @@ enum PlantedBug {
     MOVE_DROPS_FIRST_DEADLINE(
             "core.move.Transfer", ".setFirstDeadlineMillis(header.getFirstDeadlineMillis())", "", Invariant.LIVENESS),
     RETRY_APPLIED_TWICE(
-            "core.request.Deduplicator",
+            "core.result.ResultStore",
             "createdAtMillis <= header.getLatestRequestMillis()",
             "false",
             Invariant.HISTORY),

@@ -25,7 +25,7 @@ class PurgeBeforeFinalizeTest {
     void erasesNumberInResultFromRelease030(@TempDir Path workDirectory) throws Throwable {
         String nextStatement = "resultWriter.writeBool(StoredResult.HAS_NO_GET_FIELD_NUMBER, isStoredUnderKey";
         PlantedBug.Edit edit = new PlantedBug.Edit(
-                "core.request.Deduplicator",
+                "core.result.ResultStore",
                 "resultWriter.writeBool(StoredResult.HAS_GET_FIELD_NUMBER, hasGet(request));" + nextStatement,
                 nextStatement);
 

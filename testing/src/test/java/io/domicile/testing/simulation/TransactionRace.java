@@ -75,7 +75,7 @@ enum TransactionRace {
                     "reportFailure(reply, failure);")),
     KEY_KEEPS_FAILURE_AND_DETECTS_MISMATCH(
             TransactionRace::repeatFailedKey,
-            new Edit("core.request.Deduplicator", "request.hasPart() ? Slice", "false ? Slice")),
+            new Edit("core.result.CommandMatcher", "request.hasPart() ? Slice", "false ? Slice")),
     PAYMENTS_RUN_IN_OPPOSITE_DIRECTIONS(
             TransactionRace::payInBothDirections,
             new Edit("core.transaction.PartExecutor", "|| part.getPrepare().getTakesOnlyLock()", "|| true")),

@@ -1,6 +1,7 @@
-package io.domicile.core.request;
+package io.domicile.core.result;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.protocol.Digest;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * but only the issuer accepts the request. So a move from the issuer copies a summary without contents to the tombstone.
  * Until then the summary is a record, which keeps the headers of resident customers small.
  */
-public final class CreationResults {
+final class CreationResults {
     private CreationResults() {}
 
     /** Adds the summary to the {@code change} of a successful request, whose last mutation is the stored result. */
@@ -53,7 +54,7 @@ public final class CreationResults {
      * Adds the summary to the {@code change} with which a recovery removes the records from {@code jurisdiction}. Returns
      * false if they are damaged.
      */
-    public static boolean tryRecordRecoveredSummary(
+    static boolean tryRecordRecoveredSummary(
             RecordStore store, Digest digest, String jurisdiction, Change.Builder change) {
         try {
             StoredRecord record = store.getRecord(digest, SystemKeys.CREATION);

@@ -1,8 +1,9 @@
-package io.domicile.core.request;
+package io.domicile.core.result;
 
+import io.domicile.core.customer.Failures;
+import io.domicile.core.customer.RecordReader;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.UndoneWrites;
-import io.domicile.core.request.TransactionEvaluator.RecordReader;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;

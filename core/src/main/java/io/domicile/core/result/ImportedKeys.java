@@ -1,6 +1,7 @@
-package io.domicile.core.request;
+package io.domicile.core.result;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.protocol.codec.Slice;
