@@ -65,6 +65,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Backups](backups.md)
 - [The backup of a customer who moves](backup-during-move.md)
 - [Seeding a jurisdiction from its backup](backup-seed.md), [whole transactions in seeds and restores](links-in-backups.md)
+- [Seeds and restores at a time around a recovery](recovery-gaps.md)
 
 ## Features
 

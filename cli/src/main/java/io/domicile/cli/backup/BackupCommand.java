@@ -221,7 +221,11 @@ public final class BackupCommand {
     @Command(
             name = "restore",
             description = "Return customers to their records of an earlier time, after a preview.",
-            footer = {"", "It undoes only these customers' side of a transaction across customers."})
+            footer = {
+                "",
+                "It refuses to undo a part of a transaction across customers, so name all its customers.",
+                "A customer who was created after --at is restored to no records."
+            })
     void restoreCustomers(@Mixin BackupRestorer restorer, @Mixin ConnectionOptions connection) throws IOException {
         restorer.restoreCustomers(console, connection);
     }

@@ -65,7 +65,7 @@ class BackupReader implements AutoCloseable {
     private final Console console;
     private final @Nullable String agentName;
     private final @Nullable Long time;
-    private final boolean countsLaterWrites;
+    private final boolean isForRestore;
     private final DepartedStates departedStates;
     private final Map<String, Agent> agentsByJurisdiction = new ConcurrentHashMap<>();
 
@@ -75,17 +75,17 @@ class BackupReader implements AutoCloseable {
             Console console,
             @Nullable String agentName,
             @Nullable Long time,
-            boolean countsLaterWrites,
+            boolean isForRestore,
             DepartedStates departedStates) {
         this.departedStates = departedStates;
         this.router = router;
         this.console = console;
         this.agentName = agentName;
         this.time = time;
-        this.countsLaterWrites = countsLaterWrites;
+        this.isForRestore = isForRestore;
     }
 
-    /** Fails unless the backup has the state of the time, or no later one. A customer who has left fails with a hint. */
+    /** Fails unless the backup has the state of the time, or no later one. For a restore, one who was created later has no records. A customer who has left fails with a hint. */
     State readCustomer(DomicileClient client, String customerId) {
         return readState(client, customerId, /* includesSystemRecords= */ false);
     }
@@ -113,7 +113,7 @@ class BackupReader implements AutoCloseable {
                 .setDigestLow(digest.low())
                 .setLastDigestHigh(digest.high())
                 .setLastDigestLow(digest.low())
-                .setCountsLaterWrites(countsLaterWrites)
+                .setCountsLaterWrites(isForRestore)
                 .setIncludesSystemRecords(includesSystemRecords)
                 .setReadsDepartedHistory(departedStates != DepartedStates.NONE && !precedesRecovery)
                 .build());
@@ -166,7 +166,7 @@ class BackupReader implements AutoCloseable {
         BackupClient backup =
                 BackupClient.connectAgent(router, client.getJurisdiction(), agentName, BackupClient.coversTime(time));
         boolean isPast = time != null && time <= HybridTimes.fromInstant(Instant.now());
-        long neededTime = countsLaterWrites ? AcknowledgedTime.fetchTime(client) : 0;
+        long neededTime = isForRestore ? AcknowledgedTime.fetchTime(client) : 0;
         BackupReport report = backup.waitForTime(
                 Math.max(neededTime, time != null && isPast ? time : 0), CATCH_UP_TIMEOUT, console::printProgress);
         if (report.getRestorePoint() < neededTime) {
@@ -210,7 +210,7 @@ class BackupReader implements AutoCloseable {
                 .formatted(Console.escapeControlCharacters(customerId), HybridTimes.formatTime(customer.getTime())));
     }
 
-    private static void requireState(Agent agent, BackupCustomer customer) {
+    private void requireState(Agent agent, BackupCustomer customer) {
         String subject = "backup agent " + agent.client.getName();
         String stateTime = HybridTimes.formatTime(customer.getTime());
         if (customer.getMatch() == BackupMatch.BACKUP_MATCH_NONE
@@ -233,7 +233,8 @@ class BackupReader implements AutoCloseable {
                             + (placement.getArrivalAttempt() > placement.getSettledAttempt()
                                     ? "; try 'backup export --departed' in the source of its last move"
                                     : ""));
-        } else if (customer.getMatch() == BackupMatch.BACKUP_MATCH_LATER) {
+        } else if (customer.getMatch() == BackupMatch.BACKUP_MATCH_LATER
+                && !(isForRestore && BackupStates.precedesFirstWrite(customer))) {
             throw CommandException.createInvalidArgument(
                     subject + " lacks the customer at that time; the next time that it has is " + stateTime);
         } else if (customer.getNextTime() != 0) {

@@ -268,6 +268,7 @@ final class CustomerUpdate {
                     .setIncarnation(incarnation)
                     .setTime(page.getTime())
                     .setVersion(page.getVersion())
+                    .setIsCreation(page.getIsCreation())
                     .build());
         }
         mutations.add(StoredRecord.newBuilder()

@@ -17,6 +17,7 @@ import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers a {@link PartQuery} for one customer, from its {@link PartRecords}. Its methods throw {@code DamagedCustomerException}. */
@@ -26,6 +27,7 @@ final class PartReader {
     private final StoredHeader header;
     private final PartitionProgress progress;
     private final PartQuery query;
+    private final long time;
     private final Stamp state;
     private final Period range;
 
@@ -45,6 +47,7 @@ final class PartReader {
         this.digest = digest;
         this.progress = progress;
         this.query = query;
+        this.time = time;
         this.state = state;
         header = repository.readHeader(digest);
         range = query.hasAfterTime()
@@ -53,7 +56,7 @@ final class PartReader {
         chains = repository.readCurrentChains(digest, header).stream()
                 .filter(BackupChain::hasCompleteTime)
                 .toList();
-        writePeriods = readPeriods(PartRecords.WRITE_PERIODS);
+        writePeriods = readPeriods(PartRecords.WRITE_PERIODS, PartRecords::decodePeriod);
         chains.forEach(chain -> writePeriods.add(new Period(chain.getTime(), findLastCut(chain))));
         restoresOfState = findRestores(Versions.createKey(Versions.RESTORES, state));
         newestRestores = findRestores(Versions.RESTORES);
@@ -61,7 +64,7 @@ final class PartReader {
 
     /** Adds the periods of the range in which the customer was written, and of which the repository may lack parts. */
     void addUnknownPeriods(BackupCustomer.Builder customer) {
-        List<Period> periods = readPeriods(PartRecords.LINK_PERIODS);
+        List<Period> periods = readPeriods(PartRecords.LINK_PERIODS, this::decodeLinkPeriod);
         periods.addAll(writePeriods);
         // The nodes have no writes after the header, and none at all of a customer whom a recovery has lost or
         // forgotten.
@@ -82,6 +85,14 @@ final class PartReader {
         if (query.getOnlyChanged()) {
             addDroppedPart(customer);
         }
+    }
+
+    /** A snapshot after a recovery lacks the links of the lost parts, which the cut at {@link #time} may have and {@link #state} lacks. */
+    private Period decodeLinkPeriod(StoredRecord record) {
+        Period period = PartRecords.decodePeriod(record);
+        return state.time() < time && Versions.getStamp(record).incarnation() > state.incarnation()
+                ? new Period(Math.max(period.afterTime(), time), period.endTime())
+                : period;
     }
 
     /** Adds one unknown part if a restore has changed the presence of writes that the retention has dropped since. */
@@ -267,7 +278,7 @@ final class PartReader {
                 digest, fromKey, Versions.skipVersions(Versions.RESTORES), /* reverse= */ false);
     }
 
-    private List<Period> readPeriods(ByteString prefix) {
+    private List<Period> readPeriods(ByteString prefix, Function<StoredRecord, Period> decoder) {
         List<Period> periods = new ArrayList<>();
         repository
                 .getStore()
@@ -276,7 +287,7 @@ final class PartReader {
                         prefix,
                         Versions.skipVersions(prefix),
                         false,
-                        record -> periods.add(PartRecords.decodePeriod(record)));
+                        record -> periods.add(decoder.apply(record)));
         return periods;
     }
 }

@@ -113,7 +113,9 @@ public final class RestoreAudit {
                 // An earlier restore or a recovery can have removed the part from only one of the two states.
                 BackupCustomer other = lister.readCounterpart(counterpart, part.getDecisionTime());
                 if (other.getPartsList().stream()
-                        .anyMatch(each -> each.getPresenceInState() != part.getPresenceInState())) {
+                                .anyMatch(each -> each.getPresenceInState() != part.getPresenceInState())
+                        || (other.getStateIncarnation() > summary.getStateIncarnation()
+                                && mayHaveLostPart(other, part))) {
                     transactions.add(PartLister.describePart(part, List.of(describeCustomer(counterpart, other)))
                             + ", which may be in only one of their states at that time, so use another time");
                 }
@@ -122,6 +124,13 @@ public final class RestoreAudit {
         if (part.getIsUnknown() || !names.isEmpty()) {
             transactions.add(PartLister.describePart(part, names));
         }
+    }
+
+    /** Returns whether the recovery that may have lost {@code part} can also have lost that of {@code other} before the agent read it. */
+    private static boolean mayHaveLostPart(BackupCustomer other, BackupPart part) {
+        return other.getPartsCount() == 0
+                && part.getPresenceInState() != PartPresence.PART_PRESENCE_ABSENT
+                && part.getPresenceOnNodes() == PartPresence.PART_PRESENCE_UNCERTAIN;
     }
 
     private static String describeCustomer(Digest digest, BackupCustomer customer) {
@@ -145,6 +154,7 @@ public final class RestoreAudit {
             return expected == PartPresence.PART_PRESENCE_APPLIED && hasLeftWithPart(summary, other, part);
         }
         return other.getMatch() != BackupMatch.BACKUP_MATCH_NONE
+                && !mayHaveLostPart(other, part)
                 && (other.getPartsCount() > 0 || part.getDecisionTime() <= bounds.restorePoint)
                 && other.getPartsList().stream()
                         .allMatch(each -> expected != PartPresence.PART_PRESENCE_UNCERTAIN

@@ -69,6 +69,24 @@ class GroupRestoreIT {
     }
 
     @Test
+    void undoesPaymentToCustomerCreatedAfterRestoreTime() throws IOException {
+        steps.openAccount("eu:sender");
+        String time = steps.createRestorePoint();
+        steps.runCommand("customer create eu:new");
+        steps.sendTransfer("eu:sender", "eu:new");
+
+        assertThat(steps.tryCommand("backup restore eu:sender --yes --at=" + time)
+                        .stderr())
+                .contains("condition_failed", "with eu:new");
+        steps.runCommand("backup restore eu:sender eu:new --yes --at=" + time);
+
+        assertThat(steps.findBalance("eu", "eu:sender")).contains(INITIAL_BALANCE);
+        assertThat(steps.tryCommand("get eu:new balance").stderr()).contains("record_not_found");
+        assertThat(steps.tryCommand("backup export eu:new --at=" + time).stderr())
+                .contains("lacks the customer at that time");
+    }
+
+    @Test
     void repeatContinuesFromRecordsOfInterruptedCommand() throws IOException {
         List.of("eu:payer", "eu:payee").forEach(steps::openAccount);
         steps.runCommand("customer hold add eu:payer case-17");

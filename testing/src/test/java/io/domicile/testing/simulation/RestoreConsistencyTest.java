@@ -43,6 +43,40 @@ class RestoreConsistencyTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void undoesPaymentToCustomerCreatedAfterRestoreTime(boolean followsRecovery) {
+        BackupScript.runWithoutPayee(backups -> {
+            TransferScript transfers = backups.transfers;
+            if (followsRecovery) {
+                backups.restoreJurisdiction(EU, backups.waitForRestorePoint(EU));
+                backups.waitForRestorePoint(EU);
+            }
+            long time = backups.waitForRestorePoint(EU);
+            backups.script.initializeCustomer();
+            transfers.pay(10, "");
+            var command = new SimulatedRestoreCommand(
+                    backups.script.cluster,
+                    backups.script.clusterSecret,
+                    backups.getAgent(EU),
+                    time,
+                    new SplittableRandom(1));
+
+            assertThat(command.restoreCustomers(List.of(transfers.payee), () -> {}))
+                    .isEqualTo(SimulatedRestoreCommand.Result.PARTIAL_TRANSACTION);
+            assertThat(auditRestore(backups, time, transfers.payer, transfers.payee))
+                    .isEmpty();
+            backups.restoreCustomer(transfers.payer, time);
+            assertThat(command.restoreCustomers(List.of(transfers.payee), () -> {}))
+                    .isEqualTo(SimulatedRestoreCommand.Result.RESTORED);
+
+            assertThat(transfers.findBalance(EU, transfers.payer)).contains(TransferScript.INITIAL_BALANCE);
+            assertThat(transfers.findTotal(EU)).contains(TransferScript.INITIAL_BALANCE);
+            assertThat(backups.readExactValues(EU, backups.waitForRestorePoint(EU)))
+                    .isEmpty();
+        });
+    }
+
     @Test
     void comparesWithEarlierRestores() {
         BackupScript.run(backups -> {

@@ -144,7 +144,7 @@ final class SimulatedRestoreCommand implements SimulatedRestorer.Agent {
 
     private static boolean isUsable(BackupCustomer state) {
         return state.getMatch() != BackupMatch.BACKUP_MATCH_NONE
-                && state.getMatch() != BackupMatch.BACKUP_MATCH_LATER
+                && (state.getMatch() != BackupMatch.BACKUP_MATCH_LATER || BackupStates.precedesFirstWrite(state))
                 && state.getNextTime() == 0
                 && !BackupStates.mayLackWrites(state);
     }
