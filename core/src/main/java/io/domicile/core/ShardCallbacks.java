@@ -30,6 +30,11 @@ final class ShardCallbacks implements PartitionListener, Heartbeats.Listener {
     }
 
     @Override
+    public void requestAwaitedCopy(Partition partition, Digest digest, long minSequence) {
+        shard.getComponents().catchUp.requestAwaitedCopy(partition, digest, minSequence);
+    }
+
+    @Override
     public void requestTombstone(Partition partition, Digest digest, long minSequence) {
         shard.getComponents().catchUp.requestTombstone(partition, digest, minSequence);
     }

@@ -18,6 +18,9 @@ import java.util.function.Consumer;
 
 /** A shard's copies of single customers and its merges, and its answers to those of its peers. */
 public final class CatchUp {
+    /** One in this many copies for which no request waits may go to a peer whose link is congested while another's is not. */
+    private static final int CONGESTED_PEER_ODDS = 8;
+
     private record SenderKey(RemoteReplica peer, int slot) {}
 
     private final MergeContext context;
@@ -46,23 +49,37 @@ public final class CatchUp {
 
     public void requestCopy(Partition partition, Digest digest, long minSequence) {
         if (context.health().hasCapacity()) {
-            requestFromRandomPeer(partition, digest, minSequence);
+            requestFromRandomPeer(partition, digest, minSequence, /* isAwaited= */ false);
+        }
+    }
+
+    public void requestAwaitedCopy(Partition partition, Digest digest, long minSequence) {
+        if (context.health().hasCapacity()) {
+            requestFromRandomPeer(partition, digest, minSequence, /* isAwaited= */ true);
         }
     }
 
     /** A tombstone fits into the store's reserve of purges, so it needs no capacity. */
     public void requestTombstone(Partition partition, Digest digest, long minSequence) {
-        requestFromRandomPeer(partition, digest, minSequence);
+        requestFromRandomPeer(partition, digest, minSequence, /* isAwaited= */ false);
     }
 
-    /** Either reachable peer may be the one that has the customer. */
-    private void requestFromRandomPeer(Partition partition, Digest digest, long minSequence) {
+    /** Either reachable peer may be the only one that has the customer, so one with a congested link is still drawn. */
+    private void requestFromRandomPeer(Partition partition, Digest digest, long minSequence, boolean isAwaited) {
         List<RemoteReplica> peers = partition.getReplicas().getListedOthers().stream()
                 .filter(RemoteReplica::isReachable)
                 .toList();
+        List<RemoteReplica> uncongestedPeers = peers.stream()
+                .filter(peer -> peer.peer().getBacklogMillis() == 0)
+                .toList();
+        if (!uncongestedPeers.isEmpty()
+                && uncongestedPeers.size() < peers.size()
+                && (isAwaited || context.random().nextInt(CONGESTED_PEER_ODDS) > 0)) {
+            peers = uncongestedPeers;
+        }
         if (!peers.isEmpty()) {
             RemoteReplica peer = peers.get(context.random().nextInt(peers.size()));
-            getWindow(partition).request(digest, minSequence, peer);
+            getWindow(partition).request(digest, new CopyQueue.PendingCopy(peer, minSequence, isAwaited));
         }
     }
 

@@ -10,7 +10,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The copies that wait for one {@link CopyReceiver}. Requests for single customers alternate with those of a merge. */
+/** The copies that wait for one {@link CopyReceiver}. Requests for single customers alternate with those of a merge,
+ * and start with the customers for which a request waits. */
 final class CopyQueue {
     /** Whoever finds the queue full asks again. */
     private static final int MAX_SINGLE_COUNT = 2_048;
@@ -19,7 +20,8 @@ final class CopyQueue {
 
     record Attempt(RemoteReplica peer, CopyRequest.Builder request) {}
 
-    private record PendingCopy(RemoteReplica peer, long minSequence) {}
+    /** {@code isAwaited} is set if a request waits for the customer. */
+    record PendingCopy(RemoteReplica peer, long minSequence, boolean isAwaited) {}
 
     private final Customers customers;
     private final Repair repair;
@@ -38,10 +40,22 @@ final class CopyQueue {
         return singleCopies.containsKey(digest);
     }
 
-    void addSingleCopy(Digest digest, long minSequence, RemoteReplica peer) {
-        if (singleCopies.size() < MAX_SINGLE_COUNT) {
-            singleCopies.putIfAbsent(digest, new PendingCopy(peer, minSequence));
+    void addSingleCopy(Digest digest, PendingCopy copy) {
+        if (copy.isAwaited()) {
+            singleCopies.putFirst(digest, copy);
+            if (singleCopies.size() > MAX_SINGLE_COUNT) {
+                singleCopies.pollLastEntry();
+            }
+        } else if (singleCopies.size() < MAX_SINGLE_COUNT) {
+            singleCopies.putIfAbsent(digest, copy);
         }
+    }
+
+    /** Returns the peer of the first copy if a request waits for it. */
+    @Nullable
+    RemoteReplica findAwaitedPeer() {
+        Map.Entry<Digest, PendingCopy> first = singleCopies.firstEntry();
+        return first != null && first.getValue().isAwaited() ? first.getValue().peer() : null;
     }
 
     void addBulkRequest(BulkRequest request) {
@@ -103,7 +117,9 @@ final class CopyQueue {
                     || !pending.peer().isReachable()) {
                 iterator.remove();
             } else if (attempt == null || attempt.peer().equals(pending.peer())) {
-                attempt = attempt != null ? attempt : new Attempt(pending.peer(), CopyRequest.newBuilder());
+                attempt = attempt != null
+                        ? attempt
+                        : new Attempt(pending.peer(), CopyRequest.newBuilder().setAwaited(pending.isAwaited()));
                 CopyRequest.Builder request = attempt.request();
                 RequestedCustomers.addCustomer(request, digest, customers);
                 request.setCheckExhaustion(request.getCheckExhaustion() || repair.isAdoptionPending(digest));

@@ -102,9 +102,9 @@ final class CopyReceiver {
         return queue;
     }
 
-    void requestCopy(Digest digest, long minSequence, RemoteReplica peer) {
+    void requestCopy(Digest digest, CopyQueue.PendingCopy copy) {
         if (!spaceRetryMillis.containsKey(digest)) {
-            queue.addSingleCopy(digest, minSequence, peer);
+            queue.addSingleCopy(digest, copy);
         }
     }
 
@@ -154,7 +154,7 @@ final class CopyReceiver {
         if (replyTimer.isExpired(clock.getNowMillis(), sent.peer().peer().getBacklogMillis())
                 || sent.session() != sent.peer().getSession()) {
             closeStream(/* repeatsRemainder= */ false);
-        } else if (isErasureDue) {
+        } else if (isErasureDue || blocksAwaitedCopy(sent)) {
             closeStream(/* repeatsRemainder= */ true);
         } else if (sent.stream().hasDecodedChunk()) {
             task.wakeTask();
@@ -197,6 +197,16 @@ final class CopyReceiver {
             partition.getApplier().discardImport(importing);
             importing = null;
         }
+    }
+
+    /** A stream on a congested link can pause for seconds. One that has imported a part of a customer continues. */
+    private boolean blocksAwaitedCopy(InFlightRequest sent) {
+        RemoteReplica nextPeer = queue.findAwaitedPeer();
+        return nextPeer != null
+                && importing == null
+                && !CopyPriority.isMergeRequest(sent.request())
+                && sent.peer().peer().getBacklogMillis() > 0
+                && (!sent.request().getAwaited() || nextPeer.peer().getBacklogMillis() == 0);
     }
 
     private void startStreamTimer() {

@@ -195,6 +195,7 @@ final class CopySender {
     /** Changed keys do not pause, or a copy could never overtake the writer whose appends fill the link. */
     private boolean isPaused() {
         return !isSendingChangedKeys()
+                && !(activeRequest != null && activeRequest.getAwaited() && stream.getNextIndex() == 0)
                 && clock.getRecentMillis() - lastChunkMillis < MAX_PAUSE_MILLIS
                 && partition.getGroups().stream()
                         .allMatch(group -> partition.getReplicas().mustPauseCatchUp(peer, group.getMembership()));

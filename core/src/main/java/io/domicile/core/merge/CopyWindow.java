@@ -29,8 +29,8 @@ final class CopyWindow {
         return getReceiver(digest).getQueue().containsSingleCopy(digest);
     }
 
-    void request(Digest digest, long minSequence, RemoteReplica peer) {
-        getReceiver(digest).requestCopy(digest, minSequence, peer);
+    void request(Digest digest, CopyQueue.PendingCopy copy) {
+        getReceiver(digest).requestCopy(digest, copy);
     }
 
     /** The request may get only customers of {@code slot}. */

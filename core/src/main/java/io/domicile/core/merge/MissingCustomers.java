@@ -153,7 +153,8 @@ final class MissingCustomers {
             if (isMissing(next)) {
                 failed.add(next);
                 if (mayRequest) {
-                    window.request(next.digest(), next.sequence(), peer);
+                    window.request(
+                            next.digest(), new CopyQueue.PendingCopy(peer, next.sequence(), /* isAwaited= */ false));
                 }
             }
         }

@@ -316,6 +316,10 @@ public final class Partition {
         listener.requestCopy(this, digest, minSequence);
     }
 
+    public void requestAwaitedCopy(Digest digest, long minSequence) {
+        listener.requestAwaitedCopy(this, digest, minSequence);
+    }
+
     public void requestTombstone(Digest digest, long minSequence) {
         listener.requestTombstone(this, digest, minSequence);
     }

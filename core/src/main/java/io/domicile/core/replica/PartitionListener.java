@@ -10,6 +10,9 @@ public interface PartitionListener extends PartitionApplier.RewritePreparer {
     /** This replica needs the customer at {@code minSequence} or later, and no log is delivering it. */
     void requestCopy(Partition partition, Digest digest, long minSequence);
 
+    /** Like {@link #requestCopy}, for a customer for which a request waits. */
+    void requestAwaitedCopy(Partition partition, Digest digest, long minSequence);
+
     /** Like {@link #requestCopy}, but also on a full disk, where only a copy without records is installed. */
     void requestTombstone(Partition partition, Digest digest, long minSequence);
 

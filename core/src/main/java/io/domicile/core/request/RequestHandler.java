@@ -512,6 +512,9 @@ public final class RequestHandler {
                             .setHintEpoch(header.getPlacement().getEpoch());
                 }
                 sendResponse(refusal);
+            } else if (header.getSequence() < request.getMinSequence()) {
+                sendResponse(Failures.createUnavailable(
+                        "the customer's home has not yet received the customer's latest change from another region"));
             } else if (header.getWork().hasIntent()) {
                 sendResponse(
                         Failures.createUnavailable(

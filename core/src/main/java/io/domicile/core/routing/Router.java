@@ -126,7 +126,7 @@ public final class Router {
         if (customer.getHeader().getSequence() < task.minSequence && partition.isLeadingAnyGroup()) {
             // A release to a group that this replica leads may be on its way, or the old leader may be cut off.
             if (getWaitedMillis(task) >= GapCopies.COPY_DELAY_MILLIS) {
-                partition.requestCopy(task.getDigest(), task.minSequence);
+                partition.requestAwaitedCopy(task.getDigest(), task.minSequence);
             }
             deferTask(task, task.getDigest());
         } else if (leader == null) {

@@ -9,6 +9,7 @@ import io.domicile.core.host.ShardSettings;
 import io.domicile.protocol.wire.Empty;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import java.util.function.BiPredicate;
@@ -207,6 +208,37 @@ class SlowLinkTest {
             assertThat(response.getFailure().getDetail()).isEmpty();
             assertThat(response.getTransaction().getResults(0).getValue().toStringUtf8())
                     .isEqualTo(createValue(1));
+        });
+    }
+
+    /** The new home gets the log of the old one seconds late, so it must copy each customer from a peer. */
+    @Test
+    void servesRehomedCustomersWhileLogOfOldHomeIsCongested() {
+        FaultScript.runWithOnlyNeighbors(ScaleSimulation.createTopology(1, 1), 12, SETTINGS, script -> {
+            script.initializeCustomer();
+            Machine oldHome = script.getNode(EU, 0).machine;
+            Machine newHome = script.getNode(EU, 1).machine;
+            limitBandwidth(script, 2, (from, to) -> from == oldHome && to == newHome);
+            script.write(EU, "large", createValue(1));
+            script.runForMillis(1_000);
+
+            for (Customer neighbor : script.neighbors) {
+                Request rehome = neighbor.createRequest()
+                        .setRehome(Rehome.newBuilder().setHome(1))
+                        .build();
+                assertThat(script.await(script.startUnrecordedCall(rehome)).hasPlacement())
+                        .isTrue();
+                long startMillis = script.getNowMillis();
+                Request read = neighbor.createRequest()
+                        .setTransaction(script.createGet("key").getTransaction())
+                        .build();
+                Response response = script.await(script.startUnrecordedCall(read));
+
+                assertThat(response.getFailure().getDetail()).isEmpty();
+                assertThat(script.getNowMillis() - startMillis).isLessThan(500);
+            }
+            assertThat(script.getCounter(script.getNode(EU, 1), "customers_copied"))
+                    .isGreaterThanOrEqualTo(12);
         });
     }
 
