@@ -9,13 +9,14 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** An agent is rolled back to the previous release while a move abroad is unfinished. */
+/** An agent is rolled back to the previous release while a move abroad is unfinished. The cluster is at feature level 1. */
 class AgentRollbackIT {
     private static final Function<String[], CommandResult> PREVIOUS = Release.ALL.getLast()::runCommand;
     private static final Function<String[], CommandResult> CURRENT = CommandResult::runInProcess;
 
     @RegisterExtension
-    private static final ClusterExtension CLUSTER = new ClusterExtension("eu=1,us=1").setCommandLine(PREVIOUS);
+    private static final ClusterExtension CLUSTER =
+            new ClusterExtension("eu=1,us=1").setCommandLine(Release.FIFTH::runCommand);
 
     @Test
     void keepsBackupOfReturnedCustomer(@TempDir Path directory) throws IOException {

@@ -14,6 +14,7 @@ import io.domicile.client.Part;
 import io.domicile.client.RequestOptions;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupCustomer;
@@ -25,17 +26,23 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
 
-/** Observes which features of level 2 the nodes of {@code eu} use for new customers. Its backup agent must be of this release. */
+/** Observes which gated features the nodes of {@code eu} use for new customers. Its backup agent must be of this release. */
 final class FeatureProbe {
     enum Feature {
         /** The stored result of a first part that only reads has {@code has_own_version}. */
-        RESULT_VERSION,
+        RESULT_VERSION(FeatureSet.RELEASE_0_5_LEVEL),
         /** A keyed transaction with one writing part leaves links. */
-        LINK_OF_SINGLE_WRITER,
+        LINK_OF_SINGLE_WRITER(FeatureSet.RELEASE_0_5_LEVEL),
         /** A re-home and a transaction can use the same idempotency key. */
-        OPERATOR_KEY_NAMESPACE,
+        OPERATOR_KEY_NAMESPACE(FeatureSet.RELEASE_0_5_LEVEL),
         /** A purge has {@code Move.erases_read_numbers}. */
-        PURGE_OF_READ_NUMBERS
+        PURGE_OF_READ_NUMBERS(FeatureSet.RELEASE_0_5_LEVEL);
+
+        private final int level;
+
+        Feature(int level) {
+            this.level = level;
+        }
     }
 
     private static final String REGION = "eu-1";
@@ -50,6 +57,12 @@ final class FeatureProbe {
         this.client = client;
         blockingClient = client.asBlocking();
         this.idPrefix = idPrefix;
+    }
+
+    static Set<Feature> listFeaturesUpTo(int level) {
+        Set<Feature> features = EnumSet.allOf(Feature.class);
+        features.removeIf(feature -> feature.level > level);
+        return features;
     }
 
     /** Each call needs another {@code idPrefix}. */

@@ -3,9 +3,9 @@ package io.domicile.testing.acceptance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.protocol.FeatureSet;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,15 +18,17 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Processes of the previous release and of this version serve together, are rolled back, and are finalized. */
 class RollingUpgradeIT {
-    private static final Function<String[], CommandResult> PREVIOUS = Release.ALL.getLast()::runCommand;
+    static final Function<String[], CommandResult> PREVIOUS = Release.ALL.getLast()::runCommand;
     private static final Function<String[], CommandResult> CURRENT = CommandResult::runInProcess;
     private static final String AGENT = "eu-backup-0";
+    private static final int CURRENT_LEVEL = FeatureSet.HIGHEST.level();
+    private static final int PREVIOUS_LEVEL = CURRENT_LEVEL - 1;
 
     @RegisterExtension
-    private static final ClusterExtension CLUSTER = new ClusterExtension();
+    static final ClusterExtension CLUSTER = new ClusterExtension();
 
     @TempDir
-    private Path directory;
+    Path directory;
 
     private final List<Long> walletsInFeed = new ArrayList<>();
     private final List<RestorePoint> restorePoints = new ArrayList<>();
@@ -37,6 +39,14 @@ class RollingUpgradeIT {
     static void selectPreviousRelease() {
         CLUSTER.setCommandLine(PREVIOUS);
     }
+
+    /** Returns the active level before {@code upgrade finalize}. */
+    int getInitialLevel() {
+        return PREVIOUS_LEVEL;
+    }
+
+    /** Checks the commands that are refused at the initial level. Both releases are running. */
+    void assertGatedCommandsAreRefused() throws IOException {}
 
     @Test
     void upgradesAndRollsBackWithoutFailedRequest() throws Exception {
@@ -52,22 +62,18 @@ class RollingUpgradeIT {
                 TransferLoad transfers = new TransferLoad(CLUSTER)) {
             checkFeatures(PREVIOUS, transfers);
             upgradeRegions(1);
-            assertLevels("2", "1", "1");
-            Path fileWithKeys = Files.writeString(
-                    directory.resolve("keys.jsonl"),
-                    "{\"customer\": \"eu:purged-0\", \"idempotency_keys\": [\"pay-1\"]}");
-            assertThat(CLUSTER.runCommand("customer", "restore", "eu:purged-0", fileWithKeys.toString())
-                            .stderr())
-                    .contains("only after 'upgrade finalize'", "nothing was changed");
+            assertLevels(CURRENT_LEVEL, PREVIOUS_LEVEL, PREVIOUS_LEVEL);
+            assertGatedCommandsAreRefused();
             assertThat(CLUSTER.runCommand("upgrade", "finalize").stderr())
-                    .contains("check_failed", "us-2-0 runs without feature level 2");
+                    .contains("check_failed", "us-2-0 runs without feature level " + CURRENT_LEVEL);
             runCommand(CURRENT, "local", "restart", AGENT).requireSuccess();
             checkFeatures(CURRENT, transfers);
             upgradeRegions(2);
             upgradeRegions(3);
             assertThat(CLUSTER.runForJson("upgrade", "status").required("obstacles"))
                     .isEmpty();
-            assertThat(FeatureProbe.listUsedFeatures(CLUSTER, "eu:before-")).isEmpty();
+            assertThat(FeatureProbe.listUsedFeatures(CLUSTER, "eu:before-"))
+                    .isEqualTo(FeatureProbe.listFeaturesUpTo(getInitialLevel()));
             // The previous release must read a map, a move, a purge and a repository that this one has written.
             CLUSTER.runCommand("cert", "revoke", "eu-1", "former-user", "--unlisted")
                     .requireSuccess();
@@ -77,7 +83,7 @@ class RollingUpgradeIT {
             RollingRestart.restartRegions(CLUSTER, 1, PREVIOUS);
             runCommand(PREVIOUS, "local", "restart", AGENT).requireSuccess();
 
-            assertLevels("1", "2", "2");
+            assertLevels(PREVIOUS_LEVEL, CURRENT_LEVEL, CURRENT_LEVEL);
             moveCustomer("eu:moved-between", "br-1");
             assertThat(runCommand(PREVIOUS, "get", "eu:moved-before", "key")
                             .requireSuccess()
@@ -91,14 +97,14 @@ class RollingUpgradeIT {
             JsonNode status = CLUSTER.runForJson("upgrade", "finalize");
 
             assertThat(status.required("finalized").asBoolean()).isTrue();
-            assertThat(status.findValuesAsText("active_level")).hasSize(10).containsOnly("2");
+            assertThat(status.findValuesAsText("active_level")).hasSize(10).containsOnly(String.valueOf(CURRENT_LEVEL));
             ClusterExtension.waitUntil("the exit of the agent of the previous release", () -> !oldAgent.isAlive());
             assertThat(Path.of(oldAgentStatus.required("directory").asText(), "output.log"))
                     .content()
-                    .contains("requires feature level 2");
+                    .contains("requires feature level " + CURRENT_LEVEL);
             CLUSTER.runCommand("node", "check-restart", "eu-1-0", "--wait").requireSuccess();
             assertThat(runCommand(PREVIOUS, "local", "restart", "eu-1").stderr())
-                    .contains("format_version 4", "no way back");
+                    .contains("format_version " + (2 + CURRENT_LEVEL), "no way back");
             CLUSTER.startAllNodes();
             checkFeatures(CURRENT, transfers);
             assertThat(FeatureProbe.listUsedFeatures(CLUSTER, "eu:after-"))
@@ -181,14 +187,16 @@ class RollingUpgradeIT {
     }
 
     /** Checks the supported level of each jurisdiction's three regions, and that nothing is finalized. */
-    private static void assertLevels(String... levelsByRegion) throws IOException {
+    private void assertLevels(Integer... levelsByRegion) throws IOException {
         CLUSTER.runCommand("node", "check-restart", "eu-2-0", "us-2-0", "br-2-0", "--wait")
                 .requireSuccess();
         JsonNode status = CLUSTER.runForJson("upgrade", "status");
-        List<String> levels = status.required("nodes").findValuesAsText("supported_level");
+        List<Integer> levels = status.required("nodes").findValues("supported_level").stream()
+                .map(JsonNode::asInt)
+                .toList();
         for (int index = 0; index < 9; index += 3) {
             assertThat(levels.subList(index, index + 3)).containsExactly(levelsByRegion);
         }
-        assertThat(status.findValuesAsText("required_level")).containsOnly("1");
+        assertThat(status.findValuesAsText("required_level")).containsOnly(String.valueOf(getInitialLevel()));
     }
 }

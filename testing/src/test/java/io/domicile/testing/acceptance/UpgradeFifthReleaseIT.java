@@ -33,10 +33,4 @@ class UpgradeFifthReleaseIT extends UpgradeIT {
     void postponeCheckpoint() throws IOException {
         checkpointEu();
     }
-
-    /** This release stores the secret's fingerprint. */
-    @Override
-    String getWrongSecretError() {
-        return "is not this cluster's secret: it has fingerprint";
-    }
 }

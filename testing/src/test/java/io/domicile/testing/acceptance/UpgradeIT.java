@@ -125,8 +125,11 @@ abstract class UpgradeIT {
     /** Keeps a release from saving the next writes in its store. */
     void postponeCheckpoint() throws IOException {}
 
-    String getWrongSecretError() {
-        return "the stored customers were created with another one";
+    /** From 0.4.0 on, a release stores the secret's fingerprint. */
+    private String getWrongSecretError() {
+        return Release.ALL.indexOf(release) < Release.ALL.indexOf(Release.FIFTH)
+                ? "the stored customers were created with another one"
+                : "is not this cluster's secret: it has fingerprint";
     }
 
     /** Checks what {@link #prepareDisks} has written. All nodes run this version. */
