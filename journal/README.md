@@ -80,6 +80,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Client packaging](client-packaging.md)
 - [Purges and legal holds](purges-and-holds.md)
 - [Rolling upgrades, added jurisdictions and addresses](feature-levels.md)
+- [Refusing programs before 0.5.0](old-programs.md)
 
 ## Speed
 

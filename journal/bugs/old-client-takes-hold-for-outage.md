@@ -10,4 +10,4 @@
 
 **Open.** The exception is in the released client. A node cannot tell which jurisdictions that client knows, and an error for every added one would break the clients that have started since.
 
-**Tests.** `OldClientIT.getsDefiniteErrorForErasureUnderHold`. `reportsCustomerInAddedJurisdiction` is expected to fail.
+**Tests.** `OldClientIT.getsDefiniteErrorForErasureUnderHold`. `reportsCustomerInAddedJurisdiction` is expected to fail. Both ended with 0.6.0, which [refuses that client](../old-programs.md).

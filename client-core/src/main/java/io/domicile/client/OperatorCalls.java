@@ -81,7 +81,7 @@ public final class OperatorCalls {
         return readExportPage(client, customerId, scan, RequestOptions.DEFAULT);
     }
 
-    /** With {@link RequestOptions#maxReadBytes}, it fails as {@code too_large} unless the page is the last. Release 0.4.0 returns the page. */
+    /** With {@link RequestOptions#maxReadBytes}, it fails as {@code too_large} unless the page is the last. */
     public static ExportPage readExportPage(
             BlockingClient client, String customerId, Scan scan, RequestOptions options) {
         return client.readExportPage(customerId, scan, options);

@@ -9,9 +9,7 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TopologyQuery;
 import io.domicile.storage.disk.WorkQueue;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +20,7 @@ final class TopologyEncoder {
     private final LocalShard localShard;
     private final WorkQueue computeQueue;
 
-    /** By {@link TopologyQuery#getAcceptsNewMapFields}. */
-    private final Map<Boolean, Encoding> encodings = new HashMap<>();
+    private @Nullable Encoding encoding;
 
     TopologyEncoder(LocalShard localShard, WorkQueue computeQueue) {
         this.localShard = localShard;
@@ -36,11 +33,9 @@ final class TopologyEncoder {
             responder.accept(Response.newBuilder().setTopologyJson(""));
             return;
         }
-        Encoding encoding = encodings.get(query.getAcceptsNewMapFields());
         if (encoding == null || encoding.topology != localShard.getTopology()) {
             encoding = new Encoding(localShard.getTopology());
-            encodings.put(query.getAcceptsNewMapFields(), encoding);
-            encoding.startEncoding(query.getAcceptsNewMapFields());
+            encoding.startEncoding();
         }
         encoding.sendResponse(responder);
     }
@@ -60,12 +55,9 @@ final class TopologyEncoder {
             this.topology = topology;
         }
 
-        void startEncoding(boolean includesNewFields) {
+        void startEncoding() {
             computeQueue.submit(
-                    () -> ByteString.copyFromUtf8(
-                            MAPPER.valueToTree(includesNewFields ? topology : topology.withoutNewFields())
-                                    .toString()),
-                    encoded -> {
+                    () -> ByteString.copyFromUtf8(MAPPER.valueToTree(topology).toString()), encoded -> {
                         json = encoded;
                         waitingResponders.forEach(this::sendResponse);
                         waitingResponders.clear();

@@ -357,15 +357,6 @@ public record Topology(
         return withMaps(maps);
     }
 
-    /** Returns only what a client of release 0.3.0 can parse. */
-    public Topology withoutNewFields() {
-        List<Jurisdiction> maps = jurisdictions.stream()
-                .map(map -> new Jurisdiction(map.name(), map.regions(), map.version(), map.replicas())
-                        .withRevokedUsers(map.revokedUsers()))
-                .toList();
-        return new Topology(clusterId, partitionCount, shardCount, maps, emulatedDelays);
-    }
-
     @JsonIgnore
     public int getCatalogPartition() {
         return partitionCount;

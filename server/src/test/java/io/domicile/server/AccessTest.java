@@ -205,8 +205,10 @@ class AccessTest extends ClusterFixture {
 
     /** Asks as a new client does, which gets the topology and the cluster secret. */
     private static Welcome exchangeHello(Socket socket) throws IOException {
-        Hello hello =
-                Hello.newBuilder().setFormatVersion(Connection.FORMAT_VERSION).build();
+        Hello hello = Hello.newBuilder()
+                .setFormatVersion(Connection.FORMAT_VERSION)
+                .setAcceptsFrameInterval(true)
+                .build();
         new DataOutputStream(socket.getOutputStream()).writeInt(hello.getSerializedSize());
         hello.writeTo(socket.getOutputStream());
         DataInputStream input = new DataInputStream(socket.getInputStream());

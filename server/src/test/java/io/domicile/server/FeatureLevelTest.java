@@ -49,11 +49,6 @@ class FeatureLevelTest extends ClusterFixture {
                 .contains("has not stored feature level 1");
         assertThat(sendHello("us-1-0", nodes.createHello(ConnectionKind.CONNECTION_KIND_BORDER)))
                 .isEmpty();
-        try (ProtocolConnection client = new ProtocolConnection(nodes, "eu-app")) {
-            assertThat(client.getWelcome().getTopologyJson())
-                    .as("for a client of release 0.3.0")
-                    .doesNotContain("features");
-        }
         nodes.stopNode(NODE);
         Files.move(cluster.getFile(NODE), cluster.getFile("lost"));
         nodes.startNode(NODE);

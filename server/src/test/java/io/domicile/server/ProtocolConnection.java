@@ -36,7 +36,10 @@ final class ProtocolConnection implements AutoCloseable {
         socket.setTcpNoDelay(true);
         writeFrame(
                 socket,
-                Hello.newBuilder().setFormatVersion(Connection.FORMAT_VERSION).build());
+                Hello.newBuilder()
+                        .setFormatVersion(Connection.FORMAT_VERSION)
+                        .setAcceptsFrameInterval(true)
+                        .build());
         welcome = Welcome.parseFrom(readFrame(socket));
         assertThat(welcome.getRefusal()).isEmpty();
         digester = new Digester(welcome.getClusterSecret().toByteArray());

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.client.DomicileClient;
+import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
@@ -181,6 +183,8 @@ final class RunningCluster {
         return Hello.newBuilder()
                 .setFormatVersion(Connection.getFormatVersion(kind))
                 .setKind(kind)
+                .setAcceptsFrameInterval(true)
+                .setFeatures(FeatureState.NONE.encode(FeatureSet.HIGHEST))
                 .setPartitionCount(topology.partitionCount())
                 .setShardCount(topology.shardCount())
                 .setSecretFingerprint(new NodeSetup(createConfig("eu-1-0")).secretFingerprint)

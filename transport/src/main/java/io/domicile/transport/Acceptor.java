@@ -48,7 +48,7 @@ public final class Acceptor {
     private static final int MAX_CLIENT_HELLO_BYTES = 16 << 10;
     private static final ObjectMapper MAPPER = Json.createMapper();
 
-    private record EncodedTopology(Topology topology, boolean includesNewFields, ByteString json) {}
+    private record EncodedTopology(Topology topology, ByteString json) {}
 
     private volatile @Nullable EncodedTopology lastEncodedTopology;
     private final TlsContexts tls;
@@ -237,12 +237,11 @@ public final class Acceptor {
 
     /** Encodes a topology once for all clients that start with it. */
     @SuppressWarnings("ReferenceEquality") // The instance changes with the maps, and equals would compare every node.
-    private ByteString encodeTopology(Topology topology, boolean includesNewFields) {
+    private ByteString encodeTopology(Topology topology) {
         EncodedTopology encoded = lastEncodedTopology;
-        if (encoded == null || encoded.topology() != topology || encoded.includesNewFields() != includesNewFields) {
-            String json = MAPPER.valueToTree(includesNewFields ? topology : topology.withoutNewFields())
-                    .toString();
-            encoded = new EncodedTopology(topology, includesNewFields, ByteString.copyFromUtf8(json));
+        if (encoded == null || encoded.topology() != topology) {
+            String json = MAPPER.valueToTree(topology).toString();
+            encoded = new EncodedTopology(topology, ByteString.copyFromUtf8(json));
             lastEncodedTopology = encoded;
         }
         return encoded.json();
@@ -251,7 +250,7 @@ public final class Acceptor {
     private Welcome createWelcome(Topology topology, Hello hello) {
         return isBootstrap(hello)
                 ? startWelcome(hello)
-                        .setTopologyJsonBytes(encodeTopology(topology, hello.getAcceptsNewMapFields()))
+                        .setTopologyJsonBytes(encodeTopology(topology))
                         .setClusterSecret(clusterSecret)
                         .setMaps(MapOffer.newBuilder().setHasTrustedReplica(topologySource.hasTrustedReplica()))
                         .build()
@@ -313,6 +312,7 @@ public final class Acceptor {
                     throw new HandshakeException(peer.role().describeRefusal("this port", Permission.CONNECT));
                 }
                 checkProtocol(topology, peer, hello);
+                ReleaseCheck.checkInitiator(peer, hello);
                 if (hello.hasMaps()) {
                     sendLastFrame(channel, exchangeMaps(topology, peer, hello));
                     return;

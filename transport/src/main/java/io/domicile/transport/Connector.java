@@ -1,5 +1,6 @@
 package io.domicile.transport;
 
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.FeatureState;
 import io.domicile.protocol.Json;
 import io.domicile.protocol.Role;
@@ -7,6 +8,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Hello;
 import io.domicile.protocol.wire.MapOffer;
+import io.domicile.protocol.wire.NodeFeatures;
 import io.domicile.protocol.wire.Welcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
@@ -62,7 +64,7 @@ public final class Connector {
         private ClusterDescription(Welcome welcome) throws IOException {
             topology = Json.createTopologyReader().readValue(welcome.getTopologyJson());
             clusterSecret = welcome.getClusterSecret().toByteArray();
-            lacksTrustedReplica = welcome.hasMaps() && !welcome.getMaps().getHasTrustedReplica();
+            lacksTrustedReplica = !welcome.getMaps().getHasTrustedReplica();
         }
 
         /** Returns whether the node says that its disk is new or restored, so that its topology can lack revocations. */
@@ -265,6 +267,7 @@ public final class Connector {
 
     private static Hello.Builder createHello() {
         return Hello.newBuilder()
+                .setFeatures(NodeFeatures.newBuilder().setSupported(FeatureSet.HIGHEST.encode()))
                 .setFormatVersion(Connection.FORMAT_VERSION)
                 .setAcceptsNewMapFields(true)
                 .setAcceptsFrameInterval(true);
@@ -359,6 +362,7 @@ public final class Connector {
                 throw new HandshakeException("node " + peer.name() + " speaks format version "
                         + welcome.getFormatVersion() + ", not " + hello.getFormatVersion());
             }
+            ReleaseCheck.checkAcceptor(peer, hello, welcome);
             promise.trySuccess(finishHandshake(new Connection(context.channel(), peer, hello), welcome));
         }
 

@@ -196,13 +196,7 @@ final class Exporter {
 
     /** Fails with {@code too_large} unless one small page has all records. */
     private FirstPage prefetchCustomer(InputCustomer input, String customerId) {
-        UnfinishedExport export = readFirstPage(input, customerId, PREFETCH_OPTIONS);
-        // A node of release 0.4.0 applies the read limit only to each value.
-        if (!export.page().getCursor().isEmpty()
-                || export.page().getMutations().size() > 2 * PREFETCH_OPTIONS.maxReadBytes()) {
-            throw new DomicileException(ErrorCode.TOO_LARGE, "the first page has more records than a prefetch");
-        }
-        return encodeCustomer(export);
+        return encodeCustomer(readFirstPage(input, customerId, PREFETCH_OPTIONS));
     }
 
     private FirstPage startExport(InputCustomer input) {

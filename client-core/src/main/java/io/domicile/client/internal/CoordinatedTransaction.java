@@ -600,7 +600,7 @@ final class CoordinatedTransaction<T> {
         int missingCount = 0;
         for (Map.Entry<Integer, Reply<T>> answer : answers.entrySet()) {
             Failure failure = answer.getValue().failure();
-            if (failure != null && lacksMarker(failure)) {
+            if (failure != null && failure.getCode() == MISSING_MARKER.getCode()) {
                 missingCount++;
             } else if (failure != null && !failure.getWriteUndone()) {
                 return restrictHint(failure);
@@ -623,12 +623,6 @@ final class CoordinatedTransaction<T> {
         boolean isUndone =
                 answers.stream().map(Reply::failure).allMatch(failure -> failure != null && failure.getWriteUndone());
         return isUndone ? answers.get(0).failure() : POSSIBLY_UNDONE;
-    }
-
-    /** A node of release 0.4.0 refuses the step as invalid. */
-    private static boolean lacksMarker(Failure failure) {
-        return failure.getCode() == MISSING_MARKER.getCode()
-                || failure.getCode() == FailureCode.FAILURE_CODE_INVALID_ARGUMENT;
     }
 
     private static boolean isAbsence(Failure failure) {

@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the customers after the first whether one has stored the idempotency key for the same parts in another order. Such a
- * transaction has no markers if release 0.4.0 has sent it. The check changes no record.
+ * transaction has no markers after an export and import, or if release 0.4.0 has stored it. The check changes no record.
  */
 final class PartOrderCheck {
     /** Bounds the time for which the hashing of one customer's orders holds an I/O thread. */
@@ -31,16 +31,11 @@ final class PartOrderCheck {
             "this customer has used the idempotency key, and the transaction is too large to rule out that it did so for"
                     + " the same parts in another order");
 
-    private static final Failure UNCOMPARED_ORDERS = Requests.createFailure(
-            FailureCode.FAILURE_CODE_UNAVAILABLE,
-            "this customer has used the idempotency key, and its present leader cannot compare the orders of the parts");
-
-    /** The customer has no other order, or is absent, or its leader is of release 0.4.0, which refuses the step as invalid. */
+    /** The customer has no other order, or is absent. */
     private static final Set<FailureCode> SKIPPED_CODES = Set.of(
             NO_OTHER_ORDER.getCode(),
             FailureCode.FAILURE_CODE_WRONG_JURISDICTION,
-            FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND,
-            FailureCode.FAILURE_CODE_INVALID_ARGUMENT);
+            FailureCode.FAILURE_CODE_CUSTOMER_NOT_FOUND);
 
     /** A part needs an operation, which a step with a failure does not evaluate. */
     private static final Transaction PLACEHOLDER = Transaction.newBuilder()
@@ -123,8 +118,6 @@ final class PartOrderCheck {
             } else {
                 checkPart(index, transaction.computeReorderedFingerprints(index));
             }
-        } else if (answer.getCode() == FailureCode.FAILURE_CODE_INVALID_ARGUMENT && !fingerprints.isEmpty()) {
-            listener.accept(TransactionParts.addPartIndex(UNCOMPARED_ORDERS, index));
         } else if (SKIPPED_CODES.contains(answer.getCode())) {
             checkPart(index + 1, List.of());
         } else {

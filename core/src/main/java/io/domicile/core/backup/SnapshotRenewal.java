@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 
 /**
  * The part of a {@link PartitionProgress} that tracks one new snapshot of each customer. The nodes of release 0.4.0 could skip
- * changes without a trace, so such a pass follows the last page that one of them, or an agent of that release, has handled. The
+ * changes without a trace, so such a pass follows the last page that an agent of that release has stored. The
  * earlier history stays, and is reported as unproven.
  */
 final class SnapshotRenewal {

@@ -22,7 +22,6 @@ public final class Failures {
                 "the idempotency key was already used with a different request");
     }
 
-    /** A client of release 0.3.0 knows no other code for a key that it cannot use. */
     public static Response.Builder createUndone() {
         Response.Builder undone = create(
                 FailureCode.FAILURE_CODE_IDEMPOTENCY_MISMATCH,

@@ -50,7 +50,6 @@ public final class BackupInbox {
 
         final HistoryLookups historyLookups = new HistoryLookups();
 
-        boolean answersCoverageQueries = true;
         BackupReport report = BackupReport.getDefaultInstance();
         long reportMillis = -Limits.BACKUP_SILENCE_MILLIS;
     }
@@ -88,12 +87,10 @@ public final class BackupInbox {
         return hasSpace && clock.getNowMillis() - agent.reportMillis < Limits.BACKUP_SILENCE_MILLIS;
     }
 
-    /** Lists the disks of the active agents. Below level 2, at which release 0.4.0 stops, it omits those that are known to run that. */
+    /** Lists the disks of the active agents. */
     List<Long> listCoveringDisks() {
-        boolean includesAll = localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL);
         return localShard.getJurisdiction().listActiveBackups().stream()
                 .map(Topology.Backup::parseDiskId)
-                .filter(diskId -> includesAll || getAgent(diskId).answersCoverageQueries)
                 .toList();
     }
 
@@ -203,7 +200,6 @@ public final class BackupInbox {
     }
 
     private void exchangeCoverage(Agent agent, ExchangeErasures exchange, BackupErasures.Builder answer) {
-        agent.answersCoverageQueries = exchange.getAnswersCoverageQueries();
         for (Arrival arrival : exchange.getCoveredArrivalsList()) {
             Runnable onCovered = coverageCallbacks.remove(
                     new MoveId(new Digest(arrival.getDigestHigh(), arrival.getDigestLow()), arrival.getAttempt()));

@@ -18,7 +18,6 @@ import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.RecoveryIdentity;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BorderMessage;
@@ -199,17 +198,13 @@ public final class RecoveryCoordinator {
                             .setIncarnationNotice(describeMap(jurisdiction, Border.getDigest(message))));
         } else {
             surveyedJurisdictions.put(jurisdiction, message.getIncarnationNotice());
-            if (provesServingPartition(message.getIncarnationNotice())) {
+            if (message.getIncarnationNotice().getServing()) {
                 servingJurisdictions
                         .computeIfAbsent(
                                 localShard.getTopology().getPartition(Border.getDigest(message)), _ -> new TreeSet<>())
                         .add(jurisdiction);
             }
         }
-    }
-
-    private static boolean provesServingPartition(IncarnationNotice notice) {
-        return notice.getServing() && notice.getFeatures().getSupported().getLevel() >= FeatureSet.RELEASE_0_5_LEVEL;
     }
 
     private IncarnationNotice describeMap(String jurisdiction, Digest digest) {

@@ -299,9 +299,7 @@ public final class RequestHandler {
             return Failures.createInvalid("the customer id does not start with the name of a jurisdiction");
         }
         long createdAtMillis = request.getRequestId().getCreatedAtMillis();
-        if (request.isWrite()
-                && !request.isRestoreWithoutId()
-                && (createdAtMillis <= 0 || createdAtMillis > MAX_REQUEST_TIME_MILLIS)) {
+        if (request.isWrite() && (createdAtMillis <= 0 || createdAtMillis > MAX_REQUEST_TIME_MILLIS)) {
             return Failures.createInvalid("a write needs a request id with its creation time");
         }
         String jurisdiction = localShard.getJurisdiction().name();

@@ -404,14 +404,6 @@ final class WriteExecutor {
 
     private void reportFailure(
             OwnedCustomer customer, RequestView request, Failure failure, ProtoWriter response, Responder responder) {
-        if (request.isRestoreWithoutId() && request.getAfterUnknownOutcome()) {
-            response.writeFields(Failures.create(
-                            FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
-                            "the customer is intact, and an earlier attempt may have restored it")
-                    .build());
-            responses.sendResponse(responder, request.getCallId());
-            return;
-        }
         if (request.getCommandCase() == Request.CommandCase.CREATE_CUSTOMER
                 && customer.getHeader().getSequence() == 0) {
             // Every attempt is refused for the same id, and a stored failure would mark that id as used.

@@ -1,11 +1,9 @@
 package io.domicile.core.result;
 
-import com.google.protobuf.ByteString;
 import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.RecordReader;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.transaction.PartExecutor;
-import io.domicile.protocol.IdempotencyKeys;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
@@ -44,15 +42,11 @@ final class KeyMarkers {
     private KeyMarkers() {}
 
     /** Returns the failure of the request's part if its transaction has already run in another order, or null. */
-    static @Nullable Failure findMismatch(RecordReader reader, RequestView request, boolean usesKey) {
+    static @Nullable Failure findMismatch(RecordReader reader, RequestView request) {
         TransactionPart part = request.getPart();
-        // Release 0.4.0 sends no marker, but that of the first of two parts follows from its request.
-        ByteString expectedMarker = part.getMarker().isEmpty() && usesKey
-                ? IdempotencyKeys.computePairMarker(request.getIdempotencyKey().toByteString(), part.getFingerprint())
-                : part.getMarker();
         RecordView marker = new RecordView();
-        return !expectedMarker.isEmpty()
-                        && reader.readRecord(ResultKeys.encodeMarker(expectedMarker), marker)
+        return !part.getMarker().isEmpty()
+                        && reader.readRecord(ResultKeys.encodeMarker(part.getMarker()), marker)
                         && !marker.getValue().hasSameBytes(encodeValue(part))
                 ? REORDERED
                 : null;

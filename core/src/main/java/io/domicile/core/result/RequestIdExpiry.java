@@ -47,8 +47,7 @@ final class RequestIdExpiry {
             return Failures.create(
                     FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN, "the result of an earlier attempt may have expired");
         }
-        if (request.isRestoreWithoutId()
-                || steadyClock.isRecent(request.getClockReading(), customer.getClockReading())
+        if (steadyClock.isRecent(request.getClockReading(), customer.getClockReading())
                 || (createdAtMillis > customer.getNextHeader().getLatestRequestMillis()
                         && Math.abs(clock.getWallMillis() - createdAtMillis) <= SteadyClock.MAX_ATTEMPT_DELAY_MILLIS)) {
             return null;
@@ -64,7 +63,6 @@ final class RequestIdExpiry {
     private static boolean mayHaveExpiredResult(HeaderView header, RequestView request, boolean usesKey) {
         long idMillis = request.getRequestId().getCreatedAtMillis();
         return request.getAfterUnknownOutcome()
-                && !request.isRestoreWithoutId()
                 && !usesKey
                 && idMillis <= header.getLatestRequestMillis()
                 && idMillis - header.getRequestOffsetMillis() + Limits.REQUEST_ID_RETENTION_MILLIS

@@ -99,7 +99,7 @@ public final class ResultStore {
 
     /** Returns the failure of a part whose transaction has already run with its parts in another order, or null. */
     public @Nullable Failure checkPartOrder(OwnedCustomer customer, RequestView request) {
-        Failure failure = KeyMarkers.findMismatch(customer::readLatestRecord, request, usesKey(request));
+        Failure failure = KeyMarkers.findMismatch(customer::readLatestRecord, request);
         if (failure == null) {
             store.setReadLimit(0);
             failure = lookUpFirstKey(customer::readLatestRecord, request);
@@ -121,9 +121,6 @@ public final class ResultStore {
     }
 
     private Response.@Nullable Builder readAnswer(OwnedCustomer customer, RequestView request) {
-        if (request.isRestoreWithoutId()) {
-            return null;
-        }
         HeaderView header = customer.getNextHeader();
         RequestIdView id = request.getRequestId();
         long createdAtMillis = id.getCreatedAtMillis();
@@ -200,7 +197,7 @@ public final class ResultStore {
             }
             checkPendingKeys(reader, request);
             if (request.hasPart()) {
-                KeyMarkers.findMismatch(reader, request, usesKey(request));
+                KeyMarkers.findMismatch(reader, request);
                 lookUpFirstKey(reader, request);
             }
         } finally {

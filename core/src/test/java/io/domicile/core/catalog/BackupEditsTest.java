@@ -25,11 +25,6 @@ class BackupEditsTest {
         assertThat(map.backups()).containsExactly(agent);
         assertThat(map.feedRetentionSeconds()).isEqualTo(Limits.DEFAULT_FEED_RETENTION_SECONDS);
         assertThat(BackupEdits.addBackup(topology, agent)).isEqualTo(map);
-        assertThat(topology.withoutNewFields()
-                        .findJurisdiction("us")
-                        .orElseThrow()
-                        .backups())
-                .isEmpty();
     }
 
     @Test

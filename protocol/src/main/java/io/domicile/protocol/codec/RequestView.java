@@ -373,11 +373,6 @@ public final class RequestView {
         return commandNumber == Request.RESTORE_RECORDS_FIELD_NUMBER;
     }
 
-    /** Returns whether this is a restore from a client of version 0.2.0, which no stored result can answer. */
-    public boolean isRestoreWithoutId() {
-        return hasRestoreRecords() && requestId.getCreatedAtMillis() == 0;
-    }
-
     /** Returns whether the request reads or writes a customer's records. */
     public boolean isDataOperation() {
         return (hasTransaction() || hasScan()) && !isForCatalog();

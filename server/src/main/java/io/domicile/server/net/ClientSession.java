@@ -8,7 +8,6 @@ import io.domicile.protocol.codec.MalformedMessageException;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.FailureCode;
-import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.ResponseFrame;
 import io.domicile.server.limits.ConnectionLimit;
@@ -182,7 +181,7 @@ final class ClientSession implements ConnectionListener {
         waitingRequests.markSubmitted(request);
         clientClock.applyDeadline(request, nowMillis);
         startedCallId = Math.max(startedCallId, request.getCallId());
-        Responder responder = selectResponder(request);
+        Responder responder = request.canChangeState() ? writeResponder : readResponder;
         int byteCount = request.getEncoded().getLength();
         if (byteCount <= SMALL_MESSAGE_BYTES) {
             sessions.submitRequest(request, connection.getPeer(), responder);
@@ -285,35 +284,13 @@ final class ClientSession implements ConnectionListener {
 
     /** An idle client learns the interval after its next frame. */
     private void updateFrameInterval(int intervalMicros) {
-        if (intervalMicros != frameIntervalMicros
-                && idleTicks == 0
-                && connection.getHello().getAcceptsFrameInterval()
-                && canWrite()) {
+        if (intervalMicros != frameIntervalMicros && idleTicks == 0 && canWrite()) {
             frameIntervalMicros = intervalMicros;
             connection.send(ResponseFrame.newBuilder()
                     .setFrameIntervalMicros(intervalMicros)
                     .build());
             queueToFlush();
         }
-    }
-
-    private Responder selectResponder(RequestView request) {
-        // Only a client of release 0.3.0 accepts no frame interval.
-        if (request.getCommandCase() == Request.CommandCase.START_MOVE
-                && !connection.getHello().getAcceptsFrameInterval()) {
-            return response -> writeResponder.respond(replaceHoldCode(response));
-        }
-        return request.canChangeState() ? writeResponder : readResponder;
-    }
-
-    /** A client of release 0.3.0 closes its connection at a code that it does not know. */
-    private static Slice replaceHoldCode(Slice encoded) {
-        Response.Builder response = encoded.parseMessage(Response.parser()).toBuilder();
-        if (response.getFailure().getCode() != FailureCode.FAILURE_CODE_HOLD_ACTIVE) {
-            return encoded;
-        }
-        response.getFailureBuilder().setCode(FailureCode.FAILURE_CODE_PERMISSION_DENIED);
-        return new Slice().wrap(response.build().toByteArray());
     }
 
     private boolean canWrite() {

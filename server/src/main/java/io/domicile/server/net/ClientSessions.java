@@ -8,6 +8,7 @@ import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupDisk;
 import io.domicile.protocol.wire.CollectedRenewals;
+import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
@@ -196,6 +197,16 @@ final class ClientSessions {
                                     FailureCode.FAILURE_CODE_INVALID_ARGUMENT,
                                     "the certificate of " + user.name()
                                             + " is not that of the backup agent in the request"))
+                            .build());
+            return;
+        }
+        Failure refusal = OldRequests.findRefusal(request);
+        if (refusal != null) {
+            sendResponse(
+                    responder,
+                    Response.newBuilder()
+                            .setCallId(request.getCallId())
+                            .setFailure(refusal)
                             .build());
             return;
         }

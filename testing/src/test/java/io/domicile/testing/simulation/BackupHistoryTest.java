@@ -306,26 +306,22 @@ class BackupHistoryTest {
         });
     }
 
-    /** The edits reproduce the pages of a node, or else the state of an agent, of release 0.4.0. */
-    @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void renewsSnapshotsAfterPreviousRelease(boolean isNodeOld) {
+    /** The edits reproduce a change that a node of release 0.4.0 has skipped, and the state of its agent. */
+    @Test
+    void renewsSnapshotsAfterPreviousRelease() {
         runWithoutChecker((script, agent) -> {
             script.initializeCustomer();
             writeDocuments(script, 100);
             long earlyTime = awaitNewRestorePoint(script, agent);
             assertThat(agent.createReport().getUnprovenTime()).isZero();
-            agent.pageEditor = page ->
-                    page.toBuilder().clearEvents().setHasEveryChange(!isNodeOld).build();
+            agent.pageEditor = page -> page.toBuilder().clearEvents().build();
             script.write(EU, "payment", "skipped");
             long damagedTime = awaitNewRestorePoint(script, agent);
             assertThat(listValues(readNewest(script, agent))).doesNotContain("skipped");
             agent.pageEditor = page -> page;
-            if (!isNodeOld) {
-                agent.stop(false);
-                agent.storeEditor = BackupHistoryTest::clearCheckedTimes;
-                agent.start();
-            }
+            agent.stop(false);
+            agent.storeEditor = BackupHistoryTest::clearCheckedTimes;
+            agent.start();
             assertThat(agent.createReport().getUnprovenTime()).isGreaterThanOrEqualTo(damagedTime);
 
             script.waitUntil(() -> agent.createReport().getUnprovenTime()

@@ -150,10 +150,10 @@ final class BackupScript {
         assertThat(readExactValues(jurisdiction, time)).containsExactly(expectedValues);
     }
 
-    /** Makes the feed of {@code eu} look like that of release 0.4.0. */
+    /** Makes the agent of {@code eu} store events without links, as release 0.4.0 did. */
     void omitLinks() {
         getAgent(EU).pageEditor = page -> {
-            ChangePage.Builder edited = page.toBuilder().clearHasEveryChange();
+            ChangePage.Builder edited = page.toBuilder();
             edited.getEventsBuilderList().forEach(event -> event.clearLinks().clearLinksAfterTime());
             return edited.build();
         };

@@ -172,9 +172,8 @@ class DamageRepairTest {
     void restoresCustomerOnlyIfItIsDamagedEverywhere() {
         FaultScript.run(FaultScript.createCheckpointingSettings(), script -> {
             SimulatedNode leader = script.getNode(EU, 0);
-            Request restore = createRestore(script).build();
             storeValue(script);
-            assertThat(script.await(script.askNode(leader, restore))
+            assertThat(script.await(script.askNodeWithNewId(leader, createRestore(script)))
                             .getFailure()
                             .getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);
@@ -188,13 +187,10 @@ class DamageRepairTest {
                     .isEqualTo(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
             assertThat(script.getNowMillis() - startMillis).isLessThan(1_500);
 
-            assertThat(script.await(script.askNode(leader, restore)).hasPlacement())
+            assertThat(script.await(script.askNodeWithNewId(leader, createRestore(script)))
+                            .hasPlacement())
                     .isTrue();
-            // Like that of a client of version 0.2.0, the request has no id.
-            Request retry = restore.toBuilder().setAfterUnknownOutcome(true).build();
-            assertThat(script.await(script.askNode(leader, retry)).getFailure().getDetail())
-                    .contains("may have restored");
-            assertThat(script.await(script.askNode(leader, restore))
+            assertThat(script.await(script.askNodeWithNewId(leader, createRestore(script)))
                             .getFailure()
                             .getCode())
                     .isEqualTo(FailureCode.FAILURE_CODE_CONDITION_FAILED);

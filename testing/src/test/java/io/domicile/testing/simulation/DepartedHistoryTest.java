@@ -8,7 +8,6 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.core.catalog.BackupEdits;
-import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.wire.BackupCustomer;
 import io.domicile.protocol.wire.BackupMatch;
 import io.domicile.protocol.wire.BackupQuery;
@@ -334,38 +333,6 @@ class DepartedHistoryTest {
 
             requireFinishedMove(backups, attempt);
         });
-    }
-
-    @Test
-    void awaitsNoAgentOfPreviousRelease() {
-        BackupScript.runAtLevel(FeatureSet.RELEASE_0_5_LEVEL - 1, backups -> {
-            imitatePreviousRelease(backups.getAgent(US));
-
-            requireFinishedMove(backups, backups.script.startMove(EU, US));
-        });
-    }
-
-    /** Such an agent stops at {@code upgrade finalize}. */
-    @Test
-    void awaitsStoppedAgentOfPreviousRelease() {
-        BackupScript.run(backups -> {
-            imitatePreviousRelease(backups.getAgent(US));
-
-            int attempt = moveToStoppedAgent(backups);
-
-            assertThat(backups.script.getMove(EU, attempt).getWaitingForList()).containsExactly("backup in us");
-            backups.getAgent(US).pollEditor = poll -> poll;
-            backups.getAgent(US).start();
-            requireFinishedMove(backups, attempt);
-        });
-    }
-
-    private static void imitatePreviousRelease(SimulatedBackupAgent agent) {
-        agent.pollEditor = poll -> {
-            Request.Builder edited = poll.toBuilder();
-            edited.getExchangeErasuresBuilder().clearAnswersCoverageQueries().clearCoveredArrivals();
-            return edited.build();
-        };
     }
 
     private static int moveToStoppedAgent(BackupScript backups) {

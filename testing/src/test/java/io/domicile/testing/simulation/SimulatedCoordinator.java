@@ -25,9 +25,6 @@ final class SimulatedCoordinator {
     /** New transactions have no marker, so a successful one stores what that of a client of release 0.4.0 does. */
     boolean omitsMarkers;
 
-    /** Only the first part of a new transaction stores a marker, as if release 0.4.0 led the other customers. */
-    boolean omitsLaterMarkers;
-
     /** New transactions are those of the HTTP API. */
     boolean isGateway;
 
@@ -85,20 +82,18 @@ final class SimulatedCoordinator {
         TransactionParts transaction = new TransactionParts(
                 parts.stream().map(part -> new Slice().wrap(part.toByteArray())).toList(), digester, isGateway);
         if (omitsMarkers) {
-            clearMarker(transaction, "marker");
-        } else if (omitsLaterMarkers) {
-            clearMarker(transaction, "laterPartMarker");
+            clearMarker(transaction);
         }
         coordinator.startTransaction(transaction, outcome -> events.scheduleNanos(1, () -> finishCall(call, outcome)));
     }
 
-    private static void clearMarker(TransactionParts transaction, String fieldName) {
+    private static void clearMarker(TransactionParts transaction) {
         try {
-            Field marker = TransactionParts.class.getDeclaredField(fieldName);
+            Field marker = TransactionParts.class.getDeclaredField("marker");
             marker.setAccessible(true);
             marker.set(transaction, ByteString.EMPTY);
         } catch (ReflectiveOperationException e) {
-            throw new IllegalStateException("cannot set TransactionParts." + fieldName, e);
+            throw new IllegalStateException("cannot set TransactionParts.marker", e);
         }
     }
 

@@ -358,38 +358,6 @@ class TransactionKeyTest {
         });
     }
 
-    @Test
-    void reorderedRepeatFromPreviousReleasePaysOnce() {
-        TransferScript.run(transfers -> {
-            List<Request.Builder> parts = List.of(createAdd(transfers.payer, -10), createAdd(transfers.payee, 10));
-            assertThat(transfers.transact("pay-1", parts).failure()).isNull();
-            transfers.coordinator.omitsMarkers = true;
-
-            assertMismatch(transfers.transact("\"pay-1\"", parts.reversed()));
-
-            transfers.assertPaid(10);
-            assertThat(transfers.transact("pay-2", parts.reversed()).failure()).isNull();
-            transfers.assertPaid(20);
-        });
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A client of release 0.4.0 sends the key only with the first part",
-            withExceptions = KnownBugException.class)
-    void bothOrdersFromPreviousReleasePayOnce() {
-        TransferScript.run(transfers -> {
-            List<Request.Builder> parts = List.of(createAdd(transfers.payer, -10), createAdd(transfers.payee, 10));
-            transfers.coordinator.omitsMarkers = true;
-            assertThat(transfers.transact("pay-1", parts).failure()).isNull();
-
-            transfers.transact("pay-1", parts.reversed());
-
-            long balance = transfers.readBalance(transfers.payee);
-            KnownBugException.checkPromise(() -> assertThat(balance).isEqualTo(10));
-        });
-    }
-
     /** The first call has emptied the payer's account, and its key is with the payee. */
     @Test
     void reportsNoDeclineWhileCustomerWithKeyIsDamaged() {
@@ -465,41 +433,6 @@ class TransactionKeyTest {
             assertThat(failure.getCode()).isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
             assertThat(transfers.script.getNowMillis() - startMillis).isLessThan(1_000);
             transfers.assertPaid(0);
-        });
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "An export has no markers, and a client of release 0.4.0 sends the key only with the first part",
-            withExceptions = KnownBugException.class)
-    void reorderedRepeatOfImportedKeyFromPreviousReleaseHasNoEffect() {
-        TransferScript.run(transfers -> {
-            importKey(transfers, transfers.payer, "pay-1");
-            transfers.coordinator.omitsMarkers = true;
-
-            transfers.transact("pay-1", List.of(createAdd(transfers.payee, 10), createAdd(transfers.payer, -10)));
-
-            long balance = transfers.readBalance(transfers.payee);
-            KnownBugException.checkPromise(() -> assertThat(balance).isZero());
-        });
-    }
-
-    @Test
-    @ExpectedToFail(
-            value =
-                    "A leader of release 0.4.0 stores no marker, and a client of it sends the key only with the first part",
-            withExceptions = KnownBugException.class)
-    void reorderedRepeatFromPreviousReleasePaysOnceIfThatReleaseLedSecondCustomer() {
-        TransferScript.run(transfers -> {
-            List<Request.Builder> parts = List.of(createAdd(transfers.payer, -10), createAdd(transfers.payee, 10));
-            transfers.coordinator.omitsLaterMarkers = true;
-            assertThat(transfers.transact("pay-1", parts).failure()).isNull();
-            transfers.coordinator.omitsMarkers = true;
-
-            transfers.transact("pay-1", parts.reversed());
-
-            long balance = transfers.readBalance(transfers.payee);
-            KnownBugException.checkPromise(() -> assertThat(balance).isEqualTo(10));
         });
     }
 
