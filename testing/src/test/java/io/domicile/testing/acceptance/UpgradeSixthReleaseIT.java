@@ -33,8 +33,7 @@ class UpgradeSixthReleaseIT extends UpgradeIT {
 
         assertThat(admin.getRecord("eu:buyer", "balance")).isEqualTo("-5");
         assertThat(admin.getRecord("eu:shop", "balance")).isEqualTo("5");
-        assertThat(CLUSTER.runCommand("customer", "erase", "eu:shop").stderr())
-                .contains("hold_active");
+        assertThat(CLUSTER.runCommand("customer", "erase", "eu:shop").stderr()).contains("hold_active");
     }
 
     /** This release saves all changes 60 s after its last checkpoint. */
