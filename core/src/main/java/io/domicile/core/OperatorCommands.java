@@ -6,6 +6,7 @@ import io.domicile.core.replica.Bootstrap;
 import io.domicile.core.replica.HolderRegistry;
 import io.domicile.core.replica.Partition;
 import io.domicile.core.replica.Partitions;
+import io.domicile.core.replica.ReplicaLifecycle;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
@@ -32,6 +33,7 @@ final class OperatorCommands {
     private final Partitions partitions;
     private final Customers customers;
     private final HolderRegistry holders;
+    private final ReplicaLifecycle lifecycle;
     private final RecoveryCoordinator recovery;
     private final MoveDriver driver;
     private final Bootstrap bootstrap;
@@ -48,6 +50,7 @@ final class OperatorCommands {
             Partitions partitions,
             Customers customers,
             HolderRegistry holders,
+            ReplicaLifecycle lifecycle,
             RecoveryCoordinator recovery,
             MoveDriver driver,
             Bootstrap bootstrap) {
@@ -58,6 +61,7 @@ final class OperatorCommands {
         this.partitions = partitions;
         this.customers = customers;
         this.holders = holders;
+        this.lifecycle = lifecycle;
         this.recovery = recovery;
         this.driver = driver;
         this.bootstrap = bootstrap;
@@ -137,6 +141,7 @@ final class OperatorCommands {
                 .setRecovery(recovery.getStatus().toBuilder()
                         .addAllUnlistedBackupNames(driver.getBackupInbox().listUnlistedNames()))
                 .setDamagedCustomerCount(customers.countDamagedCustomers())
+                .setErasingReplicaCount(lifecycle.countErasingReplicas())
                 .addAllHolders(holders.listHolders())
                 .addAllBackups(driver.getBackupInbox().listReports())
                 .setMovingCustomerCount(driver.getMovingCustomers().size())

@@ -409,6 +409,7 @@ final class ShardComponents {
                 partitions,
                 customers,
                 holders,
+                lifecycle,
                 recovery,
                 moveDriver,
                 bootstrap);

@@ -44,7 +44,7 @@ public record Topology(
      *
      * @param regions three; the index of a region in the list is the {@code home} of wire messages
      * @param version rises with every change; 0 for the initial map
-     * @param replicas by partition, each list in ascending id order; empty for the initial placement
+     * @param replicas by partition, each list in ascending id order; if empty, each shard's partitions take the nodes in turn
      * @param revokedUsers the applications and operators whose certificates are refused
      * @param feedRetentionSeconds how long the change feed keeps a change; 0 if the feed is disabled
      * @param backups the backup agents, retired ones included
@@ -97,6 +97,12 @@ public record Topology(
                             backups,
                             features)
                     : this;
+        }
+
+        /** Returns the same version of this map, with other {@code replicas}. */
+        public Jurisdiction withReplicas(List<List<Replica>> newReplicas) {
+            return new Jurisdiction(
+                    name, regions, version, newReplicas, revokedUsers, feedRetentionSeconds, backups, features);
         }
 
         /** Returns the same version of this map, with other {@code backups}. */

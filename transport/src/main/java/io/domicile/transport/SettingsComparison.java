@@ -5,6 +5,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Hello;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.zip.CRC32C;
 
@@ -68,6 +69,9 @@ final class SettingsComparison {
                     .forEach(node ->
                             text.append(' ').append(node.id()).append('=').append(node.name()));
         }
+        map.replicas().stream()
+                .flatMap(List::stream)
+                .forEach(replica -> text.append(' ').append(replica.nodeId()));
         CRC32C checksum = new CRC32C();
         checksum.update(text.toString().getBytes(StandardCharsets.UTF_8));
         return (int) checksum.getValue();

@@ -9,6 +9,7 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import io.domicile.cli.console.CommandException;
+import io.domicile.core.catalog.InitialPlacement;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.FeatureState;
@@ -121,7 +122,9 @@ public record TopologyFile(
         }
         TopologyRules.validateAddresses(topology);
         TopologyRules.validateDelays(topology);
-        return topology;
+        return topology.withMaps(topology.jurisdictions().stream()
+                .map(map -> InitialPlacement.placeReplicas(topology, map))
+                .toList());
     }
 
     /** Returns the only jurisdiction of a file for {@code jurisdiction add}. Its node ids are not final. */

@@ -17,12 +17,12 @@ import java.util.Optional;
  * node can resume them. A replica only ever moves to a live, active node of its own region that has room for it.
  *
  * <p>A move for balance must leave the target lighter than the source was, by a margin. Each such move lowers the
- * greater of their weights, so no placement recurs under constant load, and the margin absorbs noise in the rates.
+ * greater of their weights, so no placement recurs under constant load, and the margin absorbs noise in the rates. It
+ * is optional, so it also needs a target shard that survives the loss of a region with it, and a disk with room to grow.
+ * It waits for the end of an outage, and until the source has erased its former replicas. A repair or a drain only prefers
+ * such targets.
  */
 public final class Balancer {
-    /** A new balancer knows no rates, and balancing by count alone would undo its predecessor's work. */
-    private static final long MIN_OBSERVED_MILLIS = 10_000;
-
     private static final double MIN_MARGIN = 0.5;
 
     /** The part of a node's measured work that is treated as noise. */
@@ -61,7 +61,9 @@ public final class Balancer {
                 balancer.evacuateNodes(region, sourceIsLive, false);
             }
         }
-        for (int region = 0; region < Topology.REGION_COUNT && view.observedMillis() >= MIN_OBSERVED_MILLIS; region++) {
+        // A new balancer knows no rates, and balancing by count alone would undo its predecessor's work.
+        boolean mayBalance = view.observedMillis() >= NodeMonitor.MIN_OBSERVED_MILLIS && !view.hasRecentOutage();
+        for (int region = 0; region < Topology.REGION_COUNT && mayBalance; region++) {
             balancer.balanceRegion(region);
         }
         return draft.build();
@@ -95,7 +97,9 @@ public final class Balancer {
                                 !isBusy(targetId) && hasDiskSpace(targetId) && !draft.isListed(partition, targetId))
                         .map(targetId -> new Move(partition, source.id(), targetId))
                         .toList();
-                selectMove(moves, region)
+                List<Move> admitted =
+                        moves.stream().filter(move -> isAdmitted(move, region)).toList();
+                selectMove(admitted.isEmpty() ? moves : admitted, region)
                         .ifPresentOrElse(
                                 move -> loads.startMove(partition, region, move.targetId()),
                                 () -> revertMove(partition, region));
@@ -127,6 +131,7 @@ public final class Balancer {
             // A source below the mean would get back from the heavier one what it gives up now.
             while (!moves.isEmpty()
                     && !isBusy(sourceId)
+                    && !loads.isErasing(sourceId)
                     && (!heavierSourceWaits || loads.getWeight(sourceId) > meanWeight + 1)) {
                 Optional<Move> selected = selectMove(moves, region);
                 if (selected.isEmpty()) {
@@ -144,7 +149,7 @@ public final class Balancer {
         double sourceWeight = loads.getWeight(sourceId);
         List<Integer> partitions = loads.getPartitions(sourceId);
         // The noise in a mean falls with the square root of the time that it covers.
-        double noiseFactor = Math.sqrt(Math.max(1, NodeMonitor.RATE_TIME_CONSTANT_MILLIS / view.observedMillis()));
+        double noiseFactor = Math.sqrt(Math.max(1, LoadMeter.TIME_CONSTANT_MILLIS / view.observedMillis()));
         double margin = Math.max(
                 MIN_MARGIN,
                 noiseFactor * WORK_MARGIN_FRACTION * (sourceWeight - partitions.size() / loads.getCapacity(sourceId)));
@@ -152,14 +157,15 @@ public final class Balancer {
         for (int targetId : targetIds) {
             double maxReplicaWeight = (sourceWeight - loads.getWeight(targetId) - margin) * loads.getCapacity(targetId);
             // A saturated node completes less work than it is sent, so it looks lighter the more it is overloaded.
-            if (maxReplicaWeight < 1
-                    || !hasDiskSpace(targetId)
-                    || view.saturatedNodeIds().contains(targetId)) {
+            if (maxReplicaWeight < 1 || view.saturatedNodeIds().contains(targetId)) {
                 continue;
             }
             for (int partition : partitions) {
-                if (loads.getReplicaWeight(partition, region) <= maxReplicaWeight && isHealthy(partition)) {
-                    moves.add(new Move(partition, sourceId, targetId));
+                Move move = new Move(partition, sourceId, targetId);
+                if (loads.getReplicaWeight(partition) <= maxReplicaWeight
+                        && isHealthy(partition)
+                        && isAdmitted(move, region)) {
+                    moves.add(move);
                 }
             }
         }
@@ -168,7 +174,7 @@ public final class Balancer {
 
     /**
      * Among the moves to the lightest targets, prefers one that evens out the shards, which are single threads, and then
-     * one that adds the fewest connections. Returns none while those targets are busy, since a move to a heavier one
+     * one that spreads the two shards most evenly over their peers. Returns none while those targets are busy, since a move to a heavier one
      * would have to be repeated.
      */
     private Optional<Move> selectMove(List<Move> moves, int region) {
@@ -181,8 +187,14 @@ public final class Balancer {
                         loads.getWeightAfterMove(move.targetId()) < lowestWeight + 1 && !isBusy(move.targetId()))
                 .min(Comparator.<Move>comparingInt(move -> loads.countShardReplicas(move.targetId(), move.partition())
                                 - loads.countShardReplicas(move.sourceId(), move.partition()))
-                        .thenComparingInt(move -> loads.countNewPeers(move.targetId(), move.partition(), region))
+                        .thenComparingInt(move -> loads.countSharedPartitions(move.targetId(), move.partition(), region)
+                                - loads.countSharedPartitions(move.sourceId(), move.partition(), region))
                         .thenComparingDouble(move -> loads.getWeightAfterMove(move.targetId())));
+    }
+
+    private boolean isAdmitted(Move move, int region) {
+        return loads.hasDiskSpaceForGrowth(move.targetId())
+                && loads.survivesRegionLoss(move.targetId(), move.partition(), region);
     }
 
     private List<Integer> listTargets(int region) {

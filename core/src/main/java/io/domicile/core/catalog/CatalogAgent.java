@@ -153,7 +153,13 @@ public final class CatalogAgent {
         report.setSlow(statuses.stream().anyMatch(ShardStatus::getSlow));
         statuses.forEach(status -> report.addAllReplicas(status.getReplicasList())
                 .addShardBacklogMillis(status.getCountersOrDefault(BACKLOG_COUNTER, 0))
-                .setDiskId(status.getDiskId()));
+                .setDiskId(status.getDiskId())
+                .setWorkCpuNanos(report.getWorkCpuNanos()
+                        + status.getCosts().getReadCpuNanos()
+                        + status.getCosts().getWriteCpuNanos())
+                .setTotalCpuNanos(report.getTotalCpuNanos() + status.getCosts().getTotalCpuNanos())
+                .setCoreWaitNanos(report.getCoreWaitNanos() + status.getCosts().getCoreWaitNanos())
+                .setErasingReplicaCount(report.getErasingReplicaCount() + status.getErasingReplicaCount()));
         statuses.stream()
                 .flatMap(status -> status.getHoldersList().stream())
                 .filter(holder -> !holder.getRetired())

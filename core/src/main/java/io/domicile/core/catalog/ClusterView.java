@@ -4,7 +4,6 @@ import io.domicile.protocol.wire.Holder;
 import io.domicile.protocol.wire.NodeReport;
 import io.domicile.protocol.wire.ReplicaReport;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
@@ -17,7 +16,7 @@ import java.util.stream.Stream;
  * @param saturatedNodeIds the nodes that recently could not keep up, so that their work rates understate their load
  * @param impairedNodeIds the nodes with a shard that is slow, or that had a backlog in the last seconds
  * @param reports the latest report of each node, however old
- * @param workRates requests and entries per second, smoothed
+ * @param hasRecentOutage a region is down or catching up, or was within the last minute
  * @param observedMillis how long the monitor has been able to read the reports
  */
 public record ClusterView(
@@ -26,7 +25,8 @@ public record ClusterView(
         Set<Integer> saturatedNodeIds,
         Set<Integer> impairedNodeIds,
         List<NodeReport> reports,
-        Map<Slot, Double> workRates,
+        LoadRates rates,
+        boolean hasRecentOutage,
         long observedMillis) {
     /** One region's share of a partition. Its load stays the same when the replica moves to another node. */
     public record Slot(int partition, int region) {}
@@ -57,10 +57,6 @@ public record ClusterView(
     /** Returns whether a live replica leads or closely follows all three groups of {@code partition}. */
     boolean isServing(int partition) {
         return streamLiveReplicas(partition, _ -> true).anyMatch(replica -> !replica.getLagging());
-    }
-
-    public double getWorkRate(int partition, int region) {
-        return workRates.getOrDefault(new Slot(partition, region), 0.0);
     }
 
     /**

@@ -16,8 +16,12 @@ final class DiskBudget {
     /** A node also keeps this fraction of its data free, for growth and for replicas above the mean. */
     private static final int RESERVE_DIVISOR = 10;
 
+    /** A move for balance also needs room for this long at the present growth. */
+    private static final long GROWTH_SECONDS = 3_600;
+
     private final Map<Integer, NodeReport> reports = new HashMap<>();
     private final long meanReplicaBytes;
+    private final long replicaGrowthBytes;
 
     DiskBudget(ClusterView view) {
         long storedBytes = 0;
@@ -30,15 +34,20 @@ final class DiskBudget {
                     .count();
         }
         meanReplicaBytes = storedBytes / Math.max(1, voterCount);
+        replicaGrowthBytes = Math.round(view.rates().replicaGrowthBytesPerSecond() * GROWTH_SECONDS);
     }
 
-    /** Returns how much more free space the node needs to take a replica after its incoming ones, or 0. */
-    long computeMissingBytes(int nodeId, int incomingCount) {
+    /**
+     * Returns how much more free space the node needs to take a replica after its incoming ones, or 0.
+     *
+     * @param growingCount the number of replicas whose growth must fit too
+     */
+    long computeMissingBytes(int nodeId, int incomingCount, int growingCount) {
         NodeReport report = reports.get(nodeId);
         if (report == null || !report.hasUsableDiskBytes()) {
             return 0;
         }
-        long incomingBytes = (incomingCount + 1) * meanReplicaBytes;
+        long incomingBytes = (incomingCount + 1) * meanReplicaBytes + growingCount * replicaGrowthBytes;
         long reserveBytes = MIN_RESERVE_BYTES + (report.getStoredBytes() + incomingBytes) / RESERVE_DIVISOR;
         return Math.max(0, incomingBytes + reserveBytes - report.getUsableDiskBytes());
     }

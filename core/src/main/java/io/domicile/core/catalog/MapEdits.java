@@ -84,7 +84,9 @@ public final class MapEdits {
             numbered.add(region.withNodes(nodes));
         }
         Jurisdiction map = new Jurisdiction(name, numbered).withFeatures(FeatureState.createActive(active));
-        Topology longer = topology.withAddedJurisdiction(map);
+        // Release 0.5.0 omits listed replicas from the checksum by which nodes compare initial maps.
+        Topology longer = topology.withAddedJurisdiction(
+                active.level() >= FeatureSet.RELEASE_0_6_LEVEL ? InitialPlacement.placeReplicas(topology, map) : map);
         requireDisjointPrefixes(topology, map);
         return longer;
     }

@@ -1,17 +1,15 @@
 package io.domicile.core.catalog;
 
-import io.domicile.core.catalog.ClusterView.Slot;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.Topology.Jurisdiction;
 import io.domicile.protocol.Topology.Node;
 import io.domicile.protocol.wire.NodeReport;
-import io.domicile.protocol.wire.ReplicaReport;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -22,7 +20,11 @@ public final class NodeMonitor {
     /** A node is live if its report changed within this time. */
     public static final long LIVENESS_TIMEOUT_MILLIS = 5_000;
 
-    static final double RATE_TIME_CONSTANT_MILLIS = 120_000;
+    /** A new monitor needs this long to know the live nodes and their rates. */
+    static final long MIN_OBSERVED_MILLIS = 10_000;
+
+    /** Covers the failback and the compilation of a region that has caught up. */
+    private static final long OUTAGE_TIMEOUT_MILLIS = 60_000;
 
     /** A node is saturated if its shards had a backlog for more than this part of the time between two reports. */
     private static final double MAX_BACKLOG_FRACTION = 0.25;
@@ -32,27 +34,16 @@ public final class NodeMonitor {
 
     private static final long MAX_COUNTED_INTERVAL_MILLIS = 2 * CatalogAgent.TICK_MILLIS;
 
-    /** Exponentially decayed sums, whose quotient is unbiased from the first sample on. */
-    private record Rate(double workCount, double elapsedMillis) {
-        Rate append(Rate sample) {
-            double decay = Math.exp(-sample.elapsedMillis / RATE_TIME_CONSTANT_MILLIS);
-            return new Rate(workCount * decay + sample.workCount, elapsedMillis * decay + sample.elapsedMillis);
-        }
-
-        double getPerSecond() {
-            return 1000 * workCount / elapsedMillis;
-        }
-    }
-
     private final long deadNodeDelayMillis;
     private final Map<Integer, Long> liveUntilMillis = new HashMap<>();
     private final Map<Integer, Long> silentSinceMillis = new HashMap<>();
     private final Map<Integer, Long> saturatedUntilMillis = new HashMap<>();
     private final Map<Integer, Long> impairedUntilMillis = new HashMap<>();
-    private final Map<Slot, Rate> rates = new HashMap<>();
+    private final LoadMeter meter = new LoadMeter();
     private Map<Integer, NodeReport> previousReports = Map.of();
     private long previousReadMillis;
     private long observedMillis;
+    private long outageUntilMillis;
 
     public NodeMonitor(BalancerSettings settings, long nowMillis) {
         this.deadNodeDelayMillis = settings.deadNodeDelayMillis();
@@ -78,7 +69,7 @@ public final class NodeMonitor {
                 if (previous != null && current != null && !previous.equals(current)) {
                     liveUntilMillis.put(nodeId, observedMillis + LIVENESS_TIMEOUT_MILLIS);
                     silentSinceMillis.put(nodeId, observedMillis);
-                    addRateSamples(region, previous, current);
+                    meter.addSample(region, previous, current);
                     if (current.getSlow() || hasSaturatedShard(previous, current)) {
                         impairedUntilMillis.put(nodeId, observedMillis + 2 * LIVENESS_TIMEOUT_MILLIS);
                     }
@@ -92,11 +83,12 @@ public final class NodeMonitor {
             }
             // When a whole region returns, its first nodes must not find all the others dead, and receive their
             // replicas.
-            long silentCount = nodeIds.stream()
-                    .filter(id -> !liveIds.contains(id) && currentReports.containsKey(id))
-                    .count();
-            boolean regionIsDown = nodeIds.stream().noneMatch(liveIds::contains)
-                    || (silentCount > 1 && 3 * silentCount > nodeIds.size());
+            boolean regionIsDown = isRegionDown(nodeIds, currentReports, liveIds::contains);
+            IntPredicate isCaughtUp = id -> liveIds.contains(id)
+                    && !isCatchingUp(currentReports.getOrDefault(id, NodeReport.getDefaultInstance()));
+            if (observedMillis >= MIN_OBSERVED_MILLIS && isRegionDown(nodeIds, currentReports, isCaughtUp)) {
+                outageUntilMillis = observedMillis + OUTAGE_TIMEOUT_MILLIS;
+            }
             for (int nodeId : nodeIds) {
                 if (regionIsDown || !silentSinceMillis.containsKey(nodeId)) {
                     silentSinceMillis.put(nodeId, observedMillis);
@@ -106,9 +98,6 @@ public final class NodeMonitor {
             }
         }
         previousReports = currentReports;
-        Map<Slot, Double> workRates = rates.entrySet().stream()
-                .collect(Collectors.toMap(
-                        Map.Entry::getKey, entry -> entry.getValue().getPerSecond()));
         saturatedUntilMillis.values().removeIf(untilMillis -> untilMillis <= observedMillis);
         impairedUntilMillis.values().removeIf(untilMillis -> untilMillis <= observedMillis);
         return new ClusterView(
@@ -117,14 +106,23 @@ public final class NodeMonitor {
                 Set.copyOf(saturatedUntilMillis.keySet()),
                 Set.copyOf(impairedUntilMillis.keySet()),
                 reports,
-                workRates,
+                meter.computeRates(liveIds),
+                observedMillis < outageUntilMillis,
                 observedMillis);
+    }
+
+    /** Returns whether no node is up, or more than one and over a third are not. A node that has never reported is new. */
+    private static boolean isRegionDown(List<Integer> nodeIds, Map<Integer, NodeReport> reports, IntPredicate isUp) {
+        long downCount = nodeIds.stream()
+                .filter(id -> !isUp.test(id) && reports.containsKey(id))
+                .count();
+        return nodeIds.stream().noneMatch(isUp::test) || (downCount > 1 && 3 * downCount > nodeIds.size());
     }
 
     /** A voter that catches up serves no requests yet, so it understates its load just as a backlog does. */
     private static boolean isSaturated(NodeReport previous, NodeReport current) {
         return isLongBacklog(previous, current, current.getBacklogMillis() - previous.getBacklogMillis())
-                || countLaggingVoters(current) > current.getReplicasCount() / 2;
+                || isCatchingUp(current);
     }
 
     /** The mean of a node hides one saturated thread. */
@@ -139,30 +137,10 @@ public final class NodeMonitor {
         return elapsedMillis > 0 && backlogMillis > MAX_BACKLOG_FRACTION * elapsedMillis;
     }
 
-    private static long countLaggingVoters(NodeReport report) {
-        return report.getReplicasList().stream()
+    private static boolean isCatchingUp(NodeReport report) {
+        long laggingCount = report.getReplicasList().stream()
                 .filter(replica -> replica.getVoting() && replica.getLagging())
                 .count();
-    }
-
-    /** Samples only voting replicas, since the work of a learner is that of catching up. */
-    private void addRateSamples(int region, NodeReport previous, NodeReport current) {
-        long elapsedMillis = current.getMonotonicMillis() - previous.getMonotonicMillis();
-        if (elapsedMillis <= 0 || elapsedMillis > LIVENESS_TIMEOUT_MILLIS) {
-            return;
-        }
-        Map<Integer, ReplicaReport> previousReplicas = new HashMap<>();
-        previous.getReplicasList().forEach(replica -> previousReplicas.put(replica.getPartition(), replica));
-        for (ReplicaReport replica : current.getReplicasList()) {
-            ReplicaReport before = previousReplicas.get(replica.getPartition());
-            if (before != null
-                    && before.getVoting()
-                    && replica.getVoting()
-                    && replica.getWorkCount() >= before.getWorkCount()) {
-                Rate sample =
-                        new Rate((double) (replica.getWorkCount() - before.getWorkCount()), (double) elapsedMillis);
-                rates.merge(new Slot(replica.getPartition(), region), sample, Rate::append);
-            }
-        }
+        return laggingCount > report.getReplicasCount() / 2;
     }
 }

@@ -182,6 +182,11 @@ public final class ReplicaLifecycle {
         }
     }
 
+    /** Counts the partitions without an open replica whose data is being erased. */
+    public int countErasingReplicas() {
+        return droppingPartitions.size() + erasingPartitions.size();
+    }
+
     public void confirmMap() {
         mapConfirmed = true;
     }

@@ -42,6 +42,8 @@ class BalancerTest {
         }
         IntStream.range(0, 3).forEach(cluster::addNode);
         IntStream.range(0, 3).forEach(region -> addNodesUntilTwoThirdsRun(cluster, region));
+        // Balancing resumes one minute after an outage.
+        cluster.runSeconds(60);
 
         cluster.runUntilStable();
 
@@ -273,7 +275,8 @@ class BalancerTest {
                 Set.of(),
                 Set.of(),
                 List.of(report.build()),
-                Map.of(),
+                LoadRates.NONE,
+                false,
                 0);
 
         Topology planned = cluster.topology.withJurisdiction(

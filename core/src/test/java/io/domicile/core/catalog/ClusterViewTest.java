@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.protocol.wire.NodeReport;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +42,6 @@ class ClusterViewTest {
     }
 
     private static ClusterView createView(NodeReport... reports) {
-        return new ClusterView(Set.of(1, 2), Set.of(), Set.of(), Set.of(), List.of(reports), Map.of(), 0);
+        return new ClusterView(Set.of(1, 2), Set.of(), Set.of(), Set.of(), List.of(reports), LoadRates.NONE, false, 0);
     }
 }

@@ -10,6 +10,7 @@ import io.domicile.protocol.Topology.NodeState;
 import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.GroupStatus;
 import io.domicile.protocol.wire.ReplicaReport;
+import io.domicile.protocol.wire.ShardCosts;
 import io.domicile.protocol.wire.ShardStatus;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -22,6 +23,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -53,6 +55,14 @@ final class ModelCluster implements Clock {
     /** In bytes, by node id. Other nodes have unlimited space. */
     final Map<Integer, Long> diskSizes = new HashMap<>();
 
+    /** The time of a unit of work, by node id. Other nodes have {@link #defaultCostNanos}. */
+    final Map<Integer, Long> workCostNanos = new HashMap<>();
+
+    /** These nodes still erase a former replica. */
+    final Set<Integer> erasingNodeIds = new HashSet<>();
+
+    long defaultCostNanos = 1_000;
+    long replicaGrowthBytesPerSecond;
     Topology topology;
     IntToLongFunction workRates = _ -> 0;
     int balancerRegion;
@@ -66,8 +76,10 @@ final class ModelCluster implements Clock {
     private final Map<ClusterView.Slot, Integer> voterIds = new HashMap<>();
     private final Set<List<Integer>> formerPlacements = new HashSet<>();
     private final long[] workCounts;
+    private final long[] lastWorkCounts;
     private final NodeMonitor operatorMonitor = new NodeMonitor(SETTINGS, 0);
     private long nowMillis;
+    private long replicaBytes = REPLICA_BYTES;
     private int nextNodeNumber = 100;
 
     private final class ModelNode implements CatalogHost {
@@ -76,6 +88,8 @@ final class ModelCluster implements Clock {
         Topology known = topology;
         long startMillis;
         long lastTickMillis;
+        long cpuNanos;
+        long backlogMillis;
 
         ModelNode(int id) {
             this.id = id;
@@ -87,6 +101,11 @@ final class ModelCluster implements Clock {
                 startMillis = nowMillis;
             }
             lastTickMillis = nowMillis;
+            cpuNanos += workCostNanos.getOrDefault(id, defaultCostNanos)
+                    * known.listPartitions(id).stream()
+                            .mapToLong(partition -> lastWorkCounts[partition])
+                            .sum();
+            backlogMillis += saturatedNodeIds.contains(id) ? 1000 : 0;
             agent.tick();
         }
 
@@ -101,15 +120,17 @@ final class ModelCluster implements Clock {
         @Override
         public long getUsableDiskBytes() {
             long replicaCount = known.listPartitions(id).size();
-            return diskSizes.getOrDefault(id, Long.MAX_VALUE) - replicaCount * REPLICA_BYTES;
+            return diskSizes.getOrDefault(id, Long.MAX_VALUE) - replicaCount * replicaBytes;
         }
 
         @Override
         public CompletableFuture<List<ShardStatus>> getShardStatuses() {
             ShardStatus.Builder status = ShardStatus.newBuilder()
                     .setSlow(slowNodeIds.contains(id))
-                    .putCounters(CatalogAgent.BACKLOG_COUNTER, saturatedNodeIds.contains(id) ? nowMillis : 0)
-                    .setStoredBytes(known.listPartitions(id).size() * REPLICA_BYTES);
+                    .putCounters(CatalogAgent.BACKLOG_COUNTER, backlogMillis)
+                    .setStoredBytes(known.listPartitions(id).size() * replicaBytes)
+                    .setErasingReplicaCount(erasingNodeIds.contains(id) ? 1 : 0)
+                    .setCosts(ShardCosts.newBuilder().setReadCpuNanos(cpuNanos).setTotalCpuNanos(cpuNanos));
             for (int partition : known.listPartitions(id)) {
                 Replica local = known.listReplicas(known.jurisdictions().getFirst(), partition).stream()
                         .filter(replica -> replica.nodeId() == id)
@@ -141,12 +162,32 @@ final class ModelCluster implements Clock {
     ModelCluster(int nodesPerRegion, int shardCount, int partitionCount, long seed) {
         random = new Random(seed);
         workCounts = new long[partitionCount + 1];
+        lastWorkCounts = new long[partitionCount + 1];
         topology = new Topology(
                 "test",
                 partitionCount,
                 shardCount,
                 List.of(createMap("eu", 0, nodesPerRegion), createMap("us", 1000, 2)),
                 List.of());
+    }
+
+    /** Returns a cluster with the map of {@code init}. */
+    static ModelCluster createPlaced(int nodesPerRegion, int shardCount, int partitionCount, long seed) {
+        ModelCluster cluster = new ModelCluster(nodesPerRegion, shardCount, partitionCount, seed);
+        cluster.topology = cluster.topology.withMaps(cluster.topology.jurisdictions().stream()
+                .map(map -> InitialPlacement.placeReplicas(cluster.topology, map))
+                .toList());
+        return cluster;
+    }
+
+    /** Counts the partitions that a shard of {@code node} shares with each node of {@code region}, by node id. */
+    Map<Integer, Long> countSharedPartitions(Node node, int shard, int region) {
+        return topology.listPartitions(node.id()).stream()
+                .filter(partition -> topology.getShard(partition) == shard && partition < topology.partitionCount())
+                .collect(Collectors.groupingBy(
+                        partition ->
+                                topology.getReplica(getMap(), partition, region).id(),
+                        Collectors.counting()));
     }
 
     @Override
@@ -232,8 +273,10 @@ final class ModelCluster implements Clock {
     }
 
     private void advanceShards() {
+        replicaBytes += replicaGrowthBytesPerSecond;
         for (int partition = 0; partition < workCounts.length; partition++) {
-            workCounts[partition] += workRates.applyAsLong(partition);
+            lastWorkCounts[partition] = workRates.applyAsLong(partition);
+            workCounts[partition] += lastWorkCounts[partition];
             Map<Integer, Replica> newestByRegion = new TreeMap<>();
             topology.listReplicas(getMap(), partition)
                     .forEach(replica -> newestByRegion.put(replica.region(), replica));

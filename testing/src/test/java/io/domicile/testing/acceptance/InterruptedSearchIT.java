@@ -41,8 +41,8 @@ class InterruptedSearchIT {
     @BeforeEach
     void sendTransferAfterCopies(@TempDir Path directory) throws IOException {
         steps = new RecoverySteps(CLUSTER, directory);
-        payerId = openAccountOn("eu-1-0");
-        payeeId = openAccountOn("eu-1-1");
+        payerId = openAccountOn(FIRST_NODES);
+        payeeId = openAccountOn("eu-.-1");
         steps.copyDisks(FIRST_NODES);
         steps.sendTransfer(payerId, payeeId);
     }
@@ -111,15 +111,15 @@ class InterruptedSearchIT {
                 "--dir=" + CLUSTER.getDirectory()));
     }
 
-    /** Returns the id of a new customer whose partition has a replica on this node of {@code eu-1}. */
-    private String openAccountOn(String nodeName) throws IOException {
+    /** Returns the id of a new customer whose partition has all replicas on nodes that match {@code nodeNamePattern}. */
+    private String openAccountOn(String nodeNamePattern) throws IOException {
         Topology topology = ClusterDirectory.open(CLUSTER.getDirectory()).topology();
         while (true) {
             String customerId = "eu:" + UUID.randomUUID();
             int partition = topology.getPartition(steps.computeDigest(customerId));
-            if (topology.getReplica(topology.jurisdictions().getFirst(), partition, 0)
-                    .name()
-                    .equals(nodeName)) {
+            if (topology.listReplicas(topology.jurisdictions().getFirst(), partition).stream()
+                    .allMatch(
+                            replica -> topology.getNode(replica.nodeId()).name().matches(nodeNamePattern))) {
                 steps.openAccount(customerId);
                 return customerId;
             }

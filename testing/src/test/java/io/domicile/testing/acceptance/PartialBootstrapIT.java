@@ -19,8 +19,8 @@ class PartialBootstrapIT {
     @RegisterExtension
     private static final ClusterExtension CLUSTER = new ClusterExtension("eu=2");
 
-    /** Each half of the nodes has some of them, except once in 2^31 runs. */
-    private static final int CUSTOMER_COUNT = 32;
+    /** About a sixth of them have all replicas on the second nodes. */
+    private static final int CUSTOMER_COUNT = 64;
 
     private static final Duration OBSERVATION_TIME = Duration.ofSeconds(60);
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.domicile.core.catalog.Catalog;
 import io.domicile.core.catalog.CatalogStore;
 import io.domicile.core.catalog.ClusterView;
+import io.domicile.core.catalog.LoadRates;
 import io.domicile.core.catalog.MapEdits;
 import io.domicile.core.catalog.NodeAddress;
 import io.domicile.core.catalog.Obstacles;
@@ -28,7 +29,6 @@ import io.domicile.protocol.wire.TransactionResult;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
@@ -360,8 +360,8 @@ class RecoveryAfterNodeChangeTest {
                             .build())
                     .toList();
             Set<Integer> liveNodeIds = Set.of(firstNodes.get(0).nodeId, firstNodes.get(1).nodeId);
-            ClusterView view =
-                    new ClusterView(liveNodeIds, Set.of(), Set.of(), Set.of(), reports, Map.of(), OBSERVATION_MILLIS);
+            ClusterView view = new ClusterView(
+                    liveNodeIds, Set.of(), Set.of(), Set.of(), reports, LoadRates.NONE, false, OBSERVATION_MILLIS);
             Topology.Jurisdiction map = script.cluster.maps.getMap(EU);
             Topology reverted = script.cluster
                     .maps
