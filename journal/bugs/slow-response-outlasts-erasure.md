@@ -25,7 +25,19 @@ Comparing the generations of two probes was rejected: it misses a purge between 
 
 **Cost.** The optional field `PlacementResult.purge_age_millis`, which a replica of 0.4.0 does not send. A slowly read page costs up to 10,000 probes per second.
 
-**Open.** A batch and a transaction across customers name their customers in the body. JSON allows a value before the name of its customer, so the node cannot know whose contents
-an incomplete body has. Only a limit of 2 s for the whole body would end all such uploads in time, and it would refuse a transaction of 8 MiB below 34 Mbit/s.
+## Bodies that name their customers
 
-**Tests.** `SlowResponseErasureIT`, `DepartureWatcherTest`, `HttpConnectionTest`. `heapHasNoSlowBatchUploadAtDone` is expected to fail.
+A batch and a transaction across customers name their customers in the body, and JSON allows a value before that name.
+
+| Option | Result |
+|---|---|
+| A limit of 2 s for the whole body | It would refuse a transaction of 8 MiB below 34 Mbit/s. |
+| A longer limit, for which `done` waits | Every move and erasure would take that long, and stay in the shard's bounded list of unfinished ones. |
+| Scan the incomplete body for its customers | Built. Each one is probed, and only bytes without a name have a limit, of 1.5 s. |
+
+The scan starts after 0.5 s, so a fast upload costs one timer. A denied call of a batch is overwritten with spaces and gets its own error, or one unknown customer would fail every slow batch.
+A denied transaction is `unavailable`, since `wrong_jurisdiction` would deny an earlier attempt that has committed.
+
+Two more holders had the same fault: an incomplete head, and Netty's decoder, which kept the path of a refused upload while the connection lingered.
+
+**Tests.** `SlowResponseErasureIT`, `DepartureWatcherTest`, `HttpConnectionTest`.

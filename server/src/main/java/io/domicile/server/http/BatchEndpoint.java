@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 
 /** Runs the calls of {@code POST /v1/batch} concurrently. They share one request and one response, and nothing else. */
 final class BatchEndpoint {
@@ -53,8 +54,13 @@ final class BatchEndpoint {
         RequestOptions options = head.getOptions().withMaxReadBytes(MAX_READ_BYTES / Math.max(1, callCount));
         List<String> servedIds = Collections.synchronizedList(new ArrayList<>());
         head.setServedCustomerIds(servedIds);
-        List<CompletableFuture<OutcomeJson>> outcomes = calls.stream()
-                .map(call -> runCall(role, call, options, servedIds))
+        List<CompletableFuture<OutcomeJson>> outcomes = IntStream.range(0, calls.size())
+                .mapToObj(index -> {
+                    DomicileException denial = head.getDeniedCalls().get(index);
+                    return denial == null
+                            ? runCall(role, calls.get(index), options, servedIds)
+                            : CompletableFuture.completedFuture(convertError(calls.get(index), denial));
+                })
                 .toList();
         return CompletableFuture.allOf(outcomes.toArray(CompletableFuture<?>[]::new))
                 .thenApply(_ -> Responses.createJsonResponse(

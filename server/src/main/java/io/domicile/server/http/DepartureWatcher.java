@@ -50,14 +50,18 @@ final class DepartureWatcher {
             }
         };
         new Watch(write.channel(), write::isDone, /* acceptsLeaseDenial= */ true, _ -> reset.run(), purgeListener)
-                .startProbes(customerIds);
+                .startProbes(customerIds, PROBE_INTERVAL_MILLIS);
     }
 
     /** Reports a denial before {@code isDone}. It becomes the response to a write, so a quorum must confirm it. */
     void watchUpload(
-            Channel channel, String customerId, BooleanSupplier isDone, Consumer<DomicileException> denialListener) {
+            Channel channel,
+            String customerId,
+            long delayMillis,
+            BooleanSupplier isDone,
+            Consumer<DomicileException> denialListener) {
         new Watch(channel, isDone, /* acceptsLeaseDenial= */ false, denialListener, _ -> {})
-                .startProbes(List.of(customerId));
+                .startProbes(List.of(customerId), delayMillis);
     }
 
     private static boolean isDenial(ErrorCode code) {
@@ -88,8 +92,8 @@ final class DepartureWatcher {
             this.purgeListener = purgeListener;
         }
 
-        /** Most transfers end within the first interval, and then cost only its timer. */
-        void startProbes(List<String> transferredIds) {
+        /** Most transfers end within {@code delayMillis}, and then cost only its timer. */
+        void startProbes(List<String> transferredIds, long delayMillis) {
             Runnable firstBatch = () -> {
                 if (!isDone.getAsBoolean()) {
                     customerIds = transferredIds.stream().distinct().toList();
@@ -97,7 +101,7 @@ final class DepartureWatcher {
                     probeBatch(0);
                 }
             };
-            channel.eventLoop().schedule(firstBatch, PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            channel.eventLoop().schedule(firstBatch, delayMillis, TimeUnit.MILLISECONDS);
         }
 
         private void probeBatch(int fromIndex) {

@@ -27,11 +27,10 @@ import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleState;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,7 +48,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private static final int LINGER_SECONDS = 5;
     private static final String CONSOLE_ADVICE =
             "run 'domicile console', or restart the browser with a certificate from 'cert issue --role operator': ";
-    private static final Set<Endpoint> CUSTOMER_UPLOADS = EnumSet.of(Endpoint.PUT_RECORD, Endpoint.TRANSACT);
     private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
 
     private final Identity caller;
@@ -70,10 +68,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     /** A refusal has been sent, and further input is discarded. */
     private boolean closing;
 
-    /** The refusal is for the customer's residence, so the caller may send a body of the usual size before it reads the hint. */
+    /** The refusal is an {@link UploadWatch}'s, so the caller may send a body of the usual size before it reads the hint. */
     private boolean isUploadDenied;
 
     private boolean hasRecentInput;
+
+    /** Runs while the head of a request is incomplete. */
+    private @Nullable Future<?> headTimer;
 
     private boolean isExecuting;
     private boolean isExecutingAdminRequest;
@@ -99,7 +100,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         boolean isHead;
         boolean keepAlive;
         boolean keepAliveByDefault = true;
-        boolean isUploadWatched;
+
+        @Nullable
+        UploadWatch uploadWatch;
 
         @Nullable
         RequestHead head;
@@ -109,6 +112,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
         @Nullable
         RuntimeException refusal;
+
+        void discardBody() {
+            body = null;
+            if (uploadWatch != null) {
+                uploadWatch.close();
+            }
+        }
     }
 
     HttpConnection(
@@ -165,19 +175,29 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         context.fireChannelReadComplete();
     }
 
-    /** Watches a body that has not arrived with its head, if the path names its customer. */
+    /** Watches a request that one read has not completed. A head has a customer's id and keys too. */
     private void watchIncompleteUpload(ChannelHandlerContext context) {
         Exchange exchange = receiving;
-        if (exchange != null
-                && exchange.head != null
-                && !exchange.isUploadWatched
-                && CUSTOMER_UPLOADS.contains(exchange.head.getEndpoint())) {
-            exchange.isUploadWatched = true;
-            departures.watchUpload(
-                    context.channel(), exchange.head.getCustomerId(), () -> !exchange.equals(receiving), denial -> {
+        if (exchange == null && headTimer == null && !closing && decoder.hasPartialHead()) {
+            headTimer = context.executor()
+                    .schedule(() -> refusePartialHead(context), UploadWatch.MAX_UNNAMED_MILLIS, TimeUnit.MILLISECONDS);
+        } else if (exchange != null && exchange.head != null && exchange.body != null && exchange.uploadWatch == null) {
+            exchange.uploadWatch =
+                    new UploadWatch(context.channel(), departures, exchange.head, exchange.body, denial -> {
                         isUploadDenied = true;
                         refuseAndClose(context, denial);
                     });
+        }
+    }
+
+    private void refusePartialHead(ChannelHandlerContext context) {
+        if (!closing) {
+            refuseAndClose(
+                    context,
+                    new DomicileException(
+                            ErrorCode.UNAVAILABLE,
+                            "the request's head is incomplete after " + UploadWatch.MAX_UNNAMED_MILLIS
+                                    + " ms, so the request was not executed"));
         }
     }
 
@@ -208,7 +228,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         closing = true;
         if (receiving != null) {
             account.close();
-            receiving.body = null;
+            receiving.discardBody();
             receiving = null;
         }
     }
@@ -222,6 +242,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     private void receiveHead(ChannelHandlerContext context, HttpRequest request) {
         Exchange exchange = new Exchange();
         receiving = exchange;
+        if (headTimer != null) {
+            headTimer.cancel(false);
+            headTimer = null;
+        }
         limitEntry.markUsed();
         exchange.isHead = request.method().equals(HttpMethod.HEAD);
         exchange.keepAlive = HttpUtil.isKeepAlive(request);
@@ -273,6 +297,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         if (content instanceof LastHttpContent last) {
             if (!last.trailingHeaders().isEmpty()) {
                 throw RequestHead.reportInvalid("trailer fields are not supported; send them as headers");
+            }
+            if (exchange.uploadWatch != null && exchange.head != null) {
+                exchange.head.setDeniedCalls(exchange.uploadWatch.finishBody());
             }
             receiving = null;
             isExecuting = true;
@@ -356,7 +383,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
         receiving = null;
         closing = true;
         exchange.keepAlive = false;
-        exchange.body = null;
+        exchange.discardBody();
         account.close();
         decoder.discardInput(context.channel());
         writeResponse(context, exchange, omitBodyIfHead(exchange, Responses.createErrorResponse(refusal)));

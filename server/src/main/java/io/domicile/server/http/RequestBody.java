@@ -14,7 +14,17 @@ final class RequestBody {
 
     private final int maxBytes;
     private final MemoryBudget.Account account;
-    private final ByteArrayOutputStream bytes = new ByteArrayOutputStream(0);
+    private final Buffer bytes = new Buffer();
+
+    private static final class Buffer extends ByteArrayOutputStream {
+        Buffer() {
+            super(0);
+        }
+
+        byte[] getArray() {
+            return buf;
+        }
+    }
 
     RequestBody(int maxBytes, MemoryBudget.Account account) {
         this.maxBytes = maxBytes;
@@ -38,6 +48,15 @@ final class RequestBody {
         }
         account.recordTransfer(chunk.readableBytes());
         bytes.writeBytes(ByteBufUtil.getBytes(chunk));
+    }
+
+    /** Returns the array whose first {@link #getLength} bytes are the body, until the next chunk. */
+    byte[] getArray() {
+        return bytes.getArray();
+    }
+
+    int getLength() {
+        return bytes.size();
     }
 
     byte[] copyBytes() {

@@ -14,6 +14,8 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.util.AsciiString;
+import io.netty.util.ByteProcessor;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -42,6 +44,7 @@ final class RequestDecoder extends HttpRequestDecoder {
     private boolean isPaused;
     private boolean isDiscarding;
     private boolean isInBody;
+    private boolean hasPartialHead;
     private boolean hasFoldedLine;
     private boolean hasPaddedKey;
 
@@ -84,11 +87,34 @@ final class RequestDecoder extends HttpRequestDecoder {
         return actualReadableBytes() > 0;
     }
 
-    /** Reads and drops all further input of {@code channel}. */
+    /** Returns whether a request has begun, and its head has not ended. Empty lines between requests do not count. */
+    boolean hasPartialHead() {
+        return hasPartialHead;
+    }
+
+    /** Drops the current request, and reads and drops all further input of {@code channel}. */
     void discardInput(Channel channel) {
+        reset();
         isDiscarding = true;
         isPaused = false;
         channel.config().setAutoRead(true);
+        ChannelHandlerContext context = channel.pipeline().context(this);
+        // Not inside the decoder. The input that it holds would otherwise stay until more arrives.
+        channel.eventLoop().execute(() -> {
+            if (!context.isRemoved()) {
+                resumeDecoding(context);
+                resetSuperclass(context);
+            }
+        });
+    }
+
+    /** The superclass keeps the head of its request until it decodes after {@link #reset}. */
+    private void resetSuperclass(ChannelHandlerContext context) {
+        try {
+            super.decode(context, Unpooled.EMPTY_BUFFER, new ArrayList<>());
+        } catch (Exception e) {
+            context.fireExceptionCaught(e);
+        }
     }
 
     @Override
@@ -97,7 +123,9 @@ final class RequestDecoder extends HttpRequestDecoder {
             input.skipBytes(input.readableBytes());
         } else if (!isPaused) {
             int startIndex = input.readerIndex();
+            hasPartialHead |= !isInBody && input.forEachByte(ByteProcessor.FIND_NON_CRLF) >= 0;
             super.decode(context, input, output);
+            hasPartialHead &= output.isEmpty();
             checkRawHead(input, startIndex, output);
             Arrays.fill(lineBuffer, (byte) 0);
             isPaused = !output.isEmpty() && output.getLast() instanceof LastHttpContent;

@@ -47,6 +47,7 @@ final class RequestHead {
     private RequestOptions options;
     private LongConsumer memoryReserver = _ -> {};
     private volatile List<String> servedCustomerIds = List.of();
+    private Map<Integer, DomicileException> deniedCalls = Map.of();
     private final Preconditions preconditions;
     private final OptionalLong expectedEpoch;
     private final boolean serializesFiles;
@@ -108,6 +109,15 @@ final class RequestHead {
 
     void setServedCustomerIds(List<String> customerIds) {
         servedCustomerIds = customerIds;
+    }
+
+    /** Returns the errors of the calls of a batch that an {@link UploadWatch} has blanked, by their index. */
+    Map<Integer, DomicileException> getDeniedCalls() {
+        return deniedCalls;
+    }
+
+    void setDeniedCalls(Map<Integer, DomicileException> denialsByIndex) {
+        deniedCalls = denialsByIndex;
     }
 
     void setMaxReadBytes(int byteCount) {

@@ -43,6 +43,7 @@ class HttpConnectionTest {
     private record Call(Endpoint endpoint, String body, CompletableFuture<FullHttpResponse> result) {}
 
     private final List<Call> calls = new ArrayList<>();
+    private final List<Integer> deniedCallIndexes = new ArrayList<>();
     private final List<Integer> readLimits = new ArrayList<>();
     private final MemoryBudget budget = new MemoryBudget(BUDGET_BYTES, () -> 0);
     private final PortLimits limits = new PortLimits(
@@ -58,6 +59,7 @@ class HttpConnectionTest {
     private void addConnection(EmbeddedChannel channel) {
         channel.freezeTime();
         RequestExecutor executor = (caller, head, body) -> {
+            deniedCallIndexes.addAll(head.getDeniedCalls().keySet());
             readLimits.add(head.getOptions().maxReadBytes());
             calls.add(new Call(head.getEndpoint(), new String(body, ISO_8859_1), new CompletableFuture<>()));
             return calls.getLast().result();
@@ -66,7 +68,11 @@ class HttpConnectionTest {
                         channel,
                         new Identity("test", "eu", "eu-1", Role.APP, "app"),
                         executor,
-                        new DepartureWatcher((_, _) -> probeResult, new AtomicLong()),
+                        new DepartureWatcher(
+                                (customerId, _) -> customerId.equals("eu:resident")
+                                        ? CompletableFuture.completedFuture(OptionalLong.empty())
+                                        : probeResult,
+                                new AtomicLong()),
                         limits,
                         new NodeMetrics(0))
                 .addToPipeline(channel.pipeline());
@@ -133,6 +139,87 @@ class HttpConnectionTest {
 
         assertThat(sendText("1")).isEmpty();
         assertThat(completeLastCall()).startsWith("HTTP/1.1 204");
+    }
+
+    /** Each offset splits the body once. The strings have the characters that could mislead a scanner. */
+    @Test
+    void blanksOnlyCallsOfDepartedCustomersInSlowBatch() {
+        String resident = "{\"customer\": \"eu:\\u0072esident\", \"scan\": {\"prefix\": \"}\\\"customer\\\": \\\\\"}}";
+        String departed =
+                "{\"operations\": [{\"value\": \"secret{\"}], \"customer\": \"eu:1\", \"idempotency_key\": \"secret\"}";
+        String transfer =
+                "{\"parts\": [{\"customer\": \"eu:resident\"}, {\"customer\": \"eu:1\", \"operations\": [\"secret\"]}]}";
+        String body = "{\"calls\": [%s, %s, %s, %s]}".formatted(resident, departed, transfer, resident);
+        probeResult.completeExceptionally(new DomicileException(ErrorCode.CUSTOMER_NOT_FOUND, "erased"));
+
+        for (int offset = 0; offset < body.length() - 1; offset++) {
+            deniedCallIndexes.clear();
+            sendText(formatPost("/v1/batch", body.length()) + body.substring(0, offset));
+            runUploadChecks(1);
+            sendText(body.substring(offset, body.length() - 1));
+            runUploadChecks(5);
+            sendText("}");
+
+            assertThat(calls.getLast().body().replaceAll("\\{ +}", "{}"))
+                    .as("with a pause at offset %d", offset)
+                    .isEqualTo("{\"calls\": [%s, {}, {}, %s]}", resident, resident);
+            assertThat(deniedCallIndexes).containsExactlyInAnyOrder(1, 2);
+            completeLastCall();
+        }
+    }
+
+    /** A denial would tell the caller of a committed transaction that nothing has changed. */
+    @Test
+    void refusesSlowTransactionOfDepartedCustomerAsUnavailable() {
+        sendText(formatPost("/v1/transactions", 100) + "{\"parts\": [{\"customer\": \"eu:1\", ");
+
+        failProbes(ErrorCode.WRONG_JURISDICTION);
+
+        assertThat(readOutput()).startsWith("HTTP/1.1 503").contains("is not resident (wrong_jurisdiction)");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            /v1/batch | {"calls": [{"operations": [ | send field 'customer' first
+            /v1/batch | {"calls": [{"operations": []}, {"customer": "eu:resident", | send field 'customer' first
+            /v1/transactions | {"parts": [{"customer": "eu:resident"}, {"operations": | send field 'customer' first
+            /v1/customers/eu:1/rehome | {"home": | body is incomplete after 1500 ms
+            """)
+    void refusesBytesWithoutCustomerWithinResidenceWindow(String path, String bodyPrefix, String expectedDetail) {
+        sendText(formatPost(path, 100) + bodyPrefix);
+        runUploadChecks(2);
+        assertThat(readOutput()).isEmpty();
+
+        runUploadChecks(1);
+
+        assertThat(readOutput()).startsWith("HTTP/1.1 503").contains(expectedDetail);
+    }
+
+    @Test
+    void refusesPartialHeadButNotEmptyLine() {
+        sendText("\r\n");
+        runUploadChecks(4);
+        sendText(PUT);
+        runUploadChecks(2);
+        sendText("Content-Length: 0\r\n\r\n" + PUT);
+        runUploadChecks(4);
+        assertThat(completeLastCall()).startsWith("HTTP/1.1 204").doesNotContain("503");
+
+        runUploadChecks(3);
+
+        assertThat(readOutput()).startsWith("HTTP/1.1 503").contains("head is incomplete");
+    }
+
+    private static String formatPost(String path, int contentLength) {
+        return "POST %s HTTP/1.1\r\nHost: node\r\nContent-Length: %d\r\n\r\n".formatted(path, contentLength);
+    }
+
+    private void runUploadChecks(int checkCount) {
+        for (int index = 0; index < checkCount; index++) {
+            channel.advanceTimeBy(DepartureWatcher.PROBE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+            channel.runPendingTasks();
+            channel.runPendingTasks();
+        }
     }
 
     private void failProbes(ErrorCode code) {

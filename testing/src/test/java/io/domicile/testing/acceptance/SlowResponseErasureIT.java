@@ -18,10 +18,13 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An erasure reaches the contents that an HTTP caller transfers slowly. */
@@ -93,7 +96,6 @@ class SlowResponseErasureIT {
     }
 
     @Test
-    @ExpectedToFail(value = "The path of a batch names no customer", withExceptions = KnownBugException.class)
     void heapHasNoSlowBatchUploadAtDone() throws IOException {
         for (int round = 0; round < ROUND_COUNT; round++) {
             String customerId = "eu:batch" + round;
@@ -102,10 +104,27 @@ class SlowResponseErasureIT {
             try (SlowHttpConnection connection = new SlowHttpConnection(ADMIN)) {
                 connection.startUpload("POST /v1/batch", BATCH_PREFIX.formatted(customerId, marker.getText()));
 
-                KnownBugException.throwIf(
-                        hasMarkerAtDone(connection, marker, "customer erase " + customerId + " --wait"),
-                        "the gateway's heap has " + marker + " at done");
+                checkHeapAtDone(connection, marker, "customer erase " + customerId + " --wait");
             }
+        }
+    }
+
+    /** The marker is in the key of a path, in a part, and in a call that has not named its customer. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            70 | PUT /v1/customers/ID/records/MARKER | value
+            71 | POST /v1/transactions | {"parts": [{"customer": "ID", "operations": [{"op": "put", "key": "k", "value": "MARKER
+            72 | POST /v1/batch | {"calls": [{"operations": [{"op": "put", "key": "k", "value": "MARKER
+            """)
+    void heapHasNoOtherSlowUploadAtDone(int markerNumber, String requestLine, String bodyPrefix) throws IOException {
+        String customerId = "eu:other" + markerNumber;
+        Marker marker = new Marker(markerNumber, Marker.Field.VALUE);
+        UnaryOperator<String> fillIn = text -> text.replace("ID", customerId).replace("MARKER", marker.getText());
+        ADMIN.createCustomer(customerId);
+        try (SlowHttpConnection connection = new SlowHttpConnection(ADMIN)) {
+            connection.startUpload(fillIn.apply(requestLine), fillIn.apply(bodyPrefix));
+
+            checkHeapAtDone(connection, marker, "customer erase " + customerId + " --wait");
         }
     }
 
