@@ -215,7 +215,8 @@ public final class Connection {
     static void initChannel(Channel channel, SslContext tlsContext, SimpleChannelInboundHandler<ByteBuf> handshake) {
         channel.config().setWriteBufferWaterMark(WATER_MARK).setOption(ChannelOption.TCP_NODELAY, true);
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
-        channel.pipeline().addLast(tlsContext.newHandler(channel.alloc()), new FrameDecoder(), handshake);
+        channel.pipeline()
+                .addLast(new KeyUsageLimit(), tlsContext.newHandler(channel.alloc()), new FrameDecoder(), handshake);
     }
 
     void enableShortFragments() {

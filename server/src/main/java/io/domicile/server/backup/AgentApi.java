@@ -21,6 +21,7 @@ import io.domicile.server.limits.PortLimits;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.HandshakeException;
 import io.domicile.transport.Identity;
+import io.domicile.transport.KeyUsageLimit;
 import io.domicile.transport.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBufUtil;
@@ -88,6 +89,7 @@ public final class AgentApi {
                     protected void initChannel(Channel channel) {
                         channel.pipeline()
                                 .addLast(
+                                        new KeyUsageLimit(),
                                         tls.getServerContext().newHandler(channel.alloc()),
                                         new HttpServerCodec(),
                                         new HttpServerKeepAliveHandler(),

@@ -16,6 +16,7 @@ import io.domicile.server.net.RevocationFilter;
 import io.domicile.transport.ExpiryTimer;
 import io.domicile.transport.HandshakeException;
 import io.domicile.transport.Identity;
+import io.domicile.transport.KeyUsageLimit;
 import io.domicile.transport.TlsContexts;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -159,7 +160,11 @@ public final class HttpApi {
     private void acceptChannel(Channel channel) {
         connections.add(channel);
         channel.pipeline()
-                .addLast(new InputGate(true), tls.getServerContext().newHandler(channel.alloc()), new Authenticator());
+                .addLast(
+                        new InputGate(true),
+                        new KeyUsageLimit(),
+                        tls.getServerContext().newHandler(channel.alloc()),
+                        new Authenticator());
 
         limits.handshakes().addAnonymousChannel(channel);
     }
