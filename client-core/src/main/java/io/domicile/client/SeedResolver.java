@@ -2,35 +2,40 @@ package io.domicile.client;
 
 import io.domicile.transport.Connector;
 import io.domicile.transport.Connector.ClusterDescription;
+import io.domicile.transport.Hosts;
 import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.Future;
-import java.net.URI;
-import java.net.URISyntaxException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** Learns the topology from whichever seed endpoint answers first. */
 final class SeedResolver {
+    private static final Pattern ENDPOINT = Pattern.compile("(?<host>\\[[^\\]]+]|[^:/]+):(?<port>[0-9]{1,5})");
+
+    private record Endpoint(String host, int port) {}
+
     private SeedResolver() {}
 
     /** Blocks until one endpoint has answered, or all have failed or timed out. */
     @SuppressWarnings("FutureReturnValueIgnored") // addListener returns the same future.
     static ClusterDescription describeCluster(Connector connector, EventLoop loop, List<String> endpoints) {
-        List<URI> addresses =
+        List<Endpoint> addresses =
                 endpoints.stream().distinct().map(SeedResolver::parseEndpoint).toList();
         CompletableFuture<ClusterDescription> result = new CompletableFuture<>();
         // Only the listeners use it, and they all run on the loop.
         List<String> errors = new ArrayList<>();
-        for (URI address : addresses) {
-            Future<ClusterDescription> answer = connector.describeCluster(loop, address.getHost(), address.getPort());
+        for (Endpoint address : addresses) {
+            Future<ClusterDescription> answer = connector.describeCluster(loop, address.host(), address.port());
             answer.addListener(done -> {
                 if (answer.isSuccess()) {
                     result.complete(answer.getNow());
                     return;
                 }
-                errors.add(address.getAuthority() + " (" + describeError(answer.cause()) + ")");
+                errors.add(address.host() + ":" + address.port() + " (" + describeError(answer.cause()) + ")");
                 if (errors.size() == addresses.size()) {
                     result.completeExceptionally(new DomicileException(
                             ErrorCode.UNAVAILABLE, "no endpoint accepted the client: " + String.join(", ", errors)));
@@ -50,19 +55,16 @@ final class SeedResolver {
         return cause == null ? error.getClass().getSimpleName() + ": " + error.getMessage() : describeError(cause);
     }
 
-    private static URI parseEndpoint(String endpoint) {
-        try {
-            URI address = new URI("tcp://" + endpoint);
-            if (address.getHost() != null
-                    && address.getPort() >= 1
-                    && address.getPort() <= 0xFFFF
-                    && endpoint.equals(address.getHost() + ":" + address.getPort())) {
-                return address;
-            }
-            throw new URISyntaxException(endpoint, "expected host:port");
-        } catch (URISyntaxException e) {
+    private static Endpoint parseEndpoint(String text) {
+        Matcher matcher = ENDPOINT.matcher(text);
+        int port = matcher.matches() ? Integer.parseInt(matcher.group("port")) : 0;
+        if (port < 1 || port > 0xFFFF) {
             throw new DomicileException(
-                    ErrorCode.INVALID_ARGUMENT, "endpoint '" + endpoint + "' must have the form host:port");
+                    ErrorCode.INVALID_ARGUMENT, "endpoint '" + text + "' must have the form host:port");
+        } else if (!Hosts.isValid(matcher.group("host"))) {
+            throw new DomicileException(
+                    ErrorCode.INVALID_ARGUMENT, "the host of endpoint '" + text + "' must be " + Hosts.SYNTAX);
         }
+        return new Endpoint(matcher.group("host"), port);
     }
 }

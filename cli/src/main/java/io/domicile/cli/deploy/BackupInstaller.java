@@ -11,6 +11,7 @@ import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.NodeConfig;
 import io.domicile.server.admin.AdminRequest;
+import io.domicile.server.admin.TopologyRules;
 import io.domicile.server.backup.AgentFiles;
 import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.server.pki.Credential;
@@ -47,6 +48,7 @@ public record BackupInstaller(
     public Topology.Backup addBackup(String name, String region, String host, int port, Duration retention)
             throws IOException {
         Topology.requireValidName(name);
+        TopologyRules.validateHost(host, "backup agent " + name);
         String jurisdiction = directory.locateRegion(region).jurisdiction().name();
         AgentFiles files = directory.getAgentFiles(name);
         try (Router router = Router.connectDirectory(directory, region, Role.ADMIN, UnaryOperator.identity())) {

@@ -12,6 +12,7 @@ import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.server.admin.AdminRequest;
+import io.domicile.server.admin.TopologyRules;
 import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.server.pki.Credential;
 import io.domicile.server.pki.PemFiles;
@@ -285,6 +286,9 @@ public final class CertCommand {
 
     private static List<String> listHosts(ClusterDirectory directory, IssueOptions options) {
         List<String> hosts = new ArrayList<>(ClusterProvisioner.listHostNames(getNode(directory, options)));
+        // A certificate can be valid for all names of a domain.
+        options.hosts.forEach(
+                host -> TopologyRules.validateHost(host.replaceFirst("^\\*\\.", ""), "node " + options.name));
         hosts.addAll(options.hosts);
         return hosts;
     }

@@ -42,7 +42,7 @@ public record JurisdictionInstaller(
     /** Returns {@code topology} with the requested jurisdiction, or throws an {@link IllegalArgumentException} with the reason. */
     public static Topology planTopology(Topology topology, Topology.Jurisdiction requested) {
         Topology longer = MapEdits.addJurisdiction(topology, requested.name(), requested.regions());
-        TopologyRules.validateAddresses(longer);
+        TopologyRules.validateAddresses(topology.listNodes(), longer);
         int maxRegionSize = topology.partitionCount() / topology.shardCount();
         requireArgument(
                 requested.regions().stream().allMatch(region -> region.nodes().size() <= maxRegionSize),

@@ -120,7 +120,7 @@ public record TopologyFile(
         } catch (IllegalArgumentException e) {
             throw new CommandException(CommandException.INVALID_ARGUMENT, String.valueOf(e.getMessage()), e);
         }
-        TopologyRules.validateAddresses(topology);
+        TopologyRules.validateAddresses(List.of(), topology);
         TopologyRules.validateDelays(topology);
         return topology.withMaps(topology.jurisdictions().stream()
                 .map(map -> InitialPlacement.placeReplicas(topology, map))

@@ -9,6 +9,7 @@ import io.domicile.protocol.Topology;
 import io.domicile.server.backup.AgentFiles;
 import io.domicile.server.pki.CertificateAuthority;
 import io.domicile.transport.Credentials;
+import io.domicile.transport.Hosts;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -135,6 +136,8 @@ public record ClusterDirectory(Path root, Topology topology) {
         List<String> endpoints = locateRegion(region).jurisdiction().regions().stream()
                 .flatMap(each -> each.nodes().stream())
                 .filter(node -> node.state() != Topology.NodeState.REMOVED)
+                // Release 0.5.0 has stored mistyped hosts.
+                .filter(node -> Hosts.isValid(node.host()))
                 .map(node -> NetUtil.toSocketAddressString(node.host(), node.port()))
                 .toList();
         return getCredentialFiles(region, role).createClientBuilder(endpoints);

@@ -84,6 +84,8 @@ class DeployCommandsTest {
             192.0.2.2           | 192.0.2.1              | 192.0.2.1:7100 is used twice
             brn.example         | 192.0.2.1              | is in regions zurich and bern
             192.0.2.2           | localhost              | loopback host
+            192.0.2.2           | 192.0.2.256            | must be an IP address, or a DNS name
+            192.0.2.2           | db_2.example           | letters, digits, hyphens and dots
             192.0.2.2           | 0.0.0.0                | must be the DNS name or IP address
             gva-0               | zrh-0                  | is used twice
             gva-0               | ../gva                 | lowercase letters

@@ -207,7 +207,7 @@ public final class AdminService {
                 current = map.name().equals(jurisdiction) ? current : current.withJurisdiction(map);
             }
             Topology.Jurisdiction edited = edit.apply(current);
-            TopologyRules.validateAddresses(current.withJurisdiction(edited));
+            TopologyRules.validateAddresses(current.listNodes(), current.withJurisdiction(edited));
             return edited;
         });
     }
@@ -222,7 +222,7 @@ public final class AdminService {
             TopologyRules.requireArgument(
                     !isAnswering || topology.jurisdictions().contains(edited),
                     "node " + address.name() + " answers at its present address; stop it first");
-            TopologyRules.validateAddresses(topology.withJurisdiction(edited));
+            TopologyRules.validateAddresses(topology.listNodes(), topology.withJurisdiction(edited));
             return edited;
         });
     }

@@ -4,24 +4,25 @@ import io.domicile.core.catalog.MapEdits;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MapRanges;
 import io.domicile.protocol.Topology;
+import io.domicile.transport.Hosts;
 import io.netty.util.NetUtil;
 import java.net.InetAddress;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.regex.Pattern;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Checks the addresses of a topology. It resolves no name, because {@code init} may run on an offline machine. */
 public final class TopologyRules {
-    private static final Pattern HOST_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9.-]{0,252}");
-    private static final int MAX_HOST_LENGTH = 253;
     private static final int MAX_PORT = 65_535;
 
     private TopologyRules() {}
 
-    public static void validateAddresses(Topology topology) {
-        listMembers(topology.listNodes()).forEach(TopologyRules::validateHost);
+    /** {@code currentNodes} are those before an edit. */
+    public static void validateAddresses(List<Topology.Node> currentNodes, Topology topology) {
+        validateNewHosts(currentNodes, topology.listNodes());
         validatePorts(topology);
         if (!isLoopbackOnly(topology)) {
             validateFailureDomains(topology);
@@ -31,7 +32,7 @@ public final class TopologyRules {
     /** Checks a whole map from an operator. */
     static void validateMap(Topology current, Topology.Jurisdiction map) {
         validateLimits(current, map);
-        map.regions().forEach(region -> region.nodes().forEach(TopologyRules::validateHost));
+        map.regions().forEach(region -> validateNewHosts(current.listNodes(), region.nodes()));
     }
 
     /** Checks a whole map against the limits of single edits, which bound its size. */
@@ -51,8 +52,8 @@ public final class TopologyRules {
         for (Topology.Node node : nodes) {
             Topology.requireValidName(node.name());
             requireArgument(
-                    node.host().length() <= MAX_HOST_LENGTH,
-                    "the host of node " + node.name() + " exceeds " + MAX_HOST_LENGTH + " characters");
+                    node.host().length() <= Hosts.MAX_LENGTH,
+                    "the host of node " + node.name() + " exceeds " + Hosts.MAX_LENGTH + " characters");
         }
         MapEdits.requireRevocationLimit(map);
         current.withJurisdiction(map).findJurisdiction(map.name()).ifPresent(MapEdits::requireRevocationLimit);
@@ -81,12 +82,22 @@ public final class TopologyRules {
                 .toList();
     }
 
-    private static void validateHost(Topology.Node node) {
-        InetAddress address = NetUtil.createInetAddressFromIpAddressString(node.host());
+    /** {@code owner} names a node or an agent in the error. */
+    public static void validateHost(String host, String owner) {
+        requireArgument(Hosts.isValid(host), "host '%s' of %s must be %s".formatted(host, owner, Hosts.SYNTAX));
+        InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
         requireArgument(
-                address == null ? HOST_NAME.matcher(node.host()).matches() : !address.isAnyLocalAddress(),
-                "host '%s' of node %s must be the DNS name or IP address at which other nodes reach it"
-                        .formatted(node.host(), node.name()));
+                address == null || !address.isAnyLocalAddress(),
+                "host '%s' of %s must be the DNS name or IP address at which others reach it".formatted(host, owner));
+    }
+
+    /** A mistyped host that release 0.5.0 has stored must not prevent its own correction, or a recovery. */
+    private static void validateNewHosts(List<Topology.Node> currentNodes, List<Topology.Node> nodes) {
+        Set<String> currentHosts =
+                currentNodes.stream().map(Topology.Node::host).collect(Collectors.toSet());
+        listMembers(nodes).stream()
+                .filter(node -> !currentHosts.contains(node.host()))
+                .forEach(node -> validateHost(node.host(), "node " + node.name()));
     }
 
     private static void validatePorts(Topology topology) {
