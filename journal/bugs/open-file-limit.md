@@ -15,3 +15,12 @@ data. A flood of handshakes on several ports can still exceed that eighth.
 
 **Test.** `RestrictedHostTest.isFullBeforeTheFileDescriptorsAreExhausted` and
 `ConnectionLimitTest.shedsConnectionsDownToAQuarterOfTheLimit`.
+
+## A limit that was lowered under open connections
+
+**Symptom.** After `prlimit` had lowered its limit under 900 connections, a node exited, because it could not open its log's manifest before the ports had closed any.
+
+**Fix.** `ReservedDescriptors` holds 32 descriptors from before the first connection, so their numbers are below any usable limit. An open that fails with `EMFILE` closes one and repeats.
+An accepted connection can take that descriptor first, so with an empty reserve the open waits up to 10 s for the ports.
+
+**Test.** `RestrictedHostTest.usesFilesWhileConnectionsHoldAllOtherDescriptors`.

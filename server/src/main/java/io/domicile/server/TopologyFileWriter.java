@@ -8,6 +8,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.domicile.storage.directory.DataDirectory;
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.disk.PathChecks;
+import io.domicile.storage.disk.ReservedDescriptors;
 import io.domicile.storage.disk.SpaceErrors;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -66,6 +67,6 @@ final class TopologyFileWriter {
         FileDisk.syncDirectory(directory);
         byte[] padded = Arrays.copyOf(contents, Math.max(sizeBytes, minSizeBytes));
         Arrays.fill(padded, contents.length, padded.length, (byte) ' ');
-        Files.write(spareFile, padded, CREATE, WRITE, SYNC);
+        ReservedDescriptors.runOpener(() -> Files.write(spareFile, padded, CREATE, WRITE, SYNC));
     }
 }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.domicile.protocol.wire.HoldState;
 import io.domicile.server.json.StrictJson;
+import io.domicile.storage.disk.ReservedDescriptors;
 import io.domicile.storage.disk.SpaceErrors;
 import io.domicile.transport.Identity;
 import java.io.ByteArrayOutputStream;
@@ -203,7 +204,7 @@ public final class AuditLog implements AutoCloseable {
         if (!hasCreatedDirectory) {
             createDirectory();
         }
-        try (FileChannel channel = FileChannel.open(file, CREATE, READ, WRITE)) {
+        try (FileChannel channel = ReservedDescriptors.openChannel(file, CREATE, READ, WRITE)) {
             // Several nodes may share the directory. Closing the channel releases the lock after a failure.
             FileLock lock = channel.lock();
             long size = channel.size();
@@ -234,7 +235,7 @@ public final class AuditLog implements AutoCloseable {
     }
 
     private static void syncDirectory(Path path) throws IOException {
-        try (FileChannel channel = FileChannel.open(path, READ)) {
+        try (FileChannel channel = ReservedDescriptors.openChannel(path, READ)) {
             channel.force(true);
         }
     }

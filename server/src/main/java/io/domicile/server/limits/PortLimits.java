@@ -1,6 +1,7 @@
 package io.domicile.server.limits;
 
 import io.domicile.storage.disk.FileDescriptors;
+import io.domicile.storage.disk.ReservedDescriptors;
 import io.domicile.transport.Identity;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollChannelOption;
@@ -48,8 +49,12 @@ public record PortLimits(
     /** Until {@code executor} stops, frees this port's half of the file descriptors that the node's files need. */
     @SuppressWarnings("FutureReturnValueIgnored") // The task ends with the executor.
     public void startShedding(ScheduledExecutorService executor) {
+        ReservedDescriptors.fillReserve();
         executor.scheduleWithFixedDelay(
-                () -> connections.shedConnections(Math.ceilDiv(FileDescriptors.getShortageCount(), 2)),
+                () -> {
+                    connections.shedConnections(Math.ceilDiv(FileDescriptors.getShortageCount(), 2));
+                    ReservedDescriptors.fillReserve();
+                },
                 SHEDDING_INTERVAL_MILLIS,
                 SHEDDING_INTERVAL_MILLIS,
                 TimeUnit.MILLISECONDS);

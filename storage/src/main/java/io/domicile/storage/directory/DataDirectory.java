@@ -7,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.domicile.storage.disk.FileDisk;
 import io.domicile.storage.disk.PathChecks;
+import io.domicile.storage.disk.ReservedDescriptors;
 import io.domicile.storage.wal.LogCoverage;
 import io.domicile.storage.wal.LogSettings;
 import io.domicile.storage.wal.SharedLog;
@@ -342,7 +343,8 @@ public final class DataDirectory implements AutoCloseable {
     /** Replaces a file atomically and durably. */
     public static void replaceFile(Path file, String contents) throws IOException {
         Path temporaryFile = file.resolveSibling(file.getFileName() + TEMPORARY_SUFFIX);
-        Files.writeString(temporaryFile, contents, CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+        ReservedDescriptors.runOpener(
+                () -> Files.writeString(temporaryFile, contents, CREATE, TRUNCATE_EXISTING, WRITE, SYNC));
         Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
         FileDisk.syncDirectory(file.resolveSibling("."));
     }

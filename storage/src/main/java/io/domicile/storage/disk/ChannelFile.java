@@ -64,7 +64,7 @@ final class ChannelFile extends RetryingReader implements DiskFile {
 
     /** Opens the file a second time, by its path, since direct I/O is a property of the descriptor. */
     private FileChannel openDirectChannel() throws IOException {
-        return FileChannel.open(path, StandardOpenOption.READ, FileDisk.DIRECT);
+        return ReservedDescriptors.openChannel(path, StandardOpenOption.READ, FileDisk.DIRECT);
     }
 
     void readAtLeast(long offset, ByteBuffer target, int requiredBytes) {

@@ -17,6 +17,7 @@ import java.nio.file.FileSystemException;
  */
 enum Errno {
     EIO(5),
+    EMFILE(24),
     ENOSPC(28),
     ENODATA(61),
     EBADMSG(74),

@@ -92,7 +92,7 @@ public final class FileDisk implements Disk {
 
     /** Makes the entries of {@code directory} durable. */
     public static void syncDirectory(Path directory) {
-        try (FileChannel channel = FileChannel.open(directory, READ)) {
+        try (FileChannel channel = ReservedDescriptors.openChannel(directory, READ)) {
             channel.force(true);
         } catch (IOException e) {
             throw describeFailure("sync", directory, e);
@@ -116,7 +116,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public List<String> listFiles() {
-        try (Stream<Path> paths = Files.list(directory)) {
+        try (Stream<Path> paths = ReservedDescriptors.runOpener(() -> Files.list(directory))) {
             return paths.filter(path -> !Files.isDirectory(path))
                     .map(path -> path.getFileName().toString())
                     .sorted()
@@ -170,7 +170,7 @@ public final class FileDisk implements Disk {
             if (sizeBytes - oldSizeBytes > getUsableBytes()) {
                 return false;
             }
-            try (FileChannel channel = FileChannel.open(path, CREATE, WRITE)) {
+            try (FileChannel channel = ReservedDescriptors.openChannel(path, CREATE, WRITE)) {
                 ChannelFile file = new ChannelFile(path, channel, blockBytes);
                 try {
                     extender.accept(file);
@@ -221,7 +221,7 @@ public final class FileDisk implements Disk {
     public DiskFile openFileForRandomReads(String name) {
         Path path = directory.resolve(name);
         try {
-            FileChannel channel = FileChannel.open(path, READ, WRITE);
+            FileChannel channel = ReservedDescriptors.openChannel(path, READ, WRITE);
             return MappedFile.mapFile(new ChannelFile(path, channel, blockBytes), channel);
         } catch (IOException e) {
             throw describeFailure("map", path, e);
@@ -236,7 +236,7 @@ public final class FileDisk implements Disk {
     private ChannelFile openChannel(String name, OpenOption... options) {
         Path path = directory.resolve(name);
         try {
-            return new ChannelFile(path, FileChannel.open(path, options), blockBytes);
+            return new ChannelFile(path, ReservedDescriptors.openChannel(path, options), blockBytes);
         } catch (IOException e) {
             throw describeFailure("open", path, e);
         }

@@ -7,6 +7,8 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -19,8 +21,18 @@ final class MappedFile implements DiskFile {
     /** Outside the page cache, a longer read would fault once per page instead of issuing one request. */
     private static final int MAX_MAPPED_READ_BYTES = PAGE_BYTES;
 
-    /** Linux allows a process 65,530 mappings by default, and the JVM needs some of them. */
-    private static final Semaphore MAPPING_PERMITS = new Semaphore(32_768);
+    /** Of {@code vm.max_map_count}, if a sandbox hides it. */
+    private static final int DEFAULT_MAPPING_LIMIT = 65_530;
+
+    /** For thread stacks, libraries and native allocations. */
+    private static final int JVM_MAPPING_COUNT = 8_192;
+
+    /** ZGC needs up to one mapping for each of its granules. */
+    private static final long HEAP_BYTES_PER_MAPPING = 2 << 20;
+
+    /** A JVM that gets no further mapping exits, so files must never take the last ones. */
+    private static final Semaphore MAPPING_PERMITS = new Semaphore(
+            computePermitCount(readMappingLimit(), Runtime.getRuntime().maxMemory()));
 
     /** A range that happens to start or end with this byte is read by a system call. UTF-8 never contains it. */
     private static final byte SENTINEL = (byte) 0xF7;
@@ -35,16 +47,36 @@ final class MappedFile implements DiskFile {
         this.mapping = mapping;
     }
 
-    /** Maps the present size of {@code channel}. Returns {@code file} itself if the process has too many mappings. */
+    /** Maps the present size of {@code channel}. Returns {@code file} itself if it has no permit, or the kernel refuses. */
     @SuppressWarnings("MustBeClosedChecker") // The returned file closes the arena.
-    static DiskFile mapFile(DiskFile file, FileChannel channel) throws IOException {
+    static DiskFile mapFile(DiskFile file, FileChannel channel) {
         if (!MAPPING_PERMITS.tryAcquire()) {
             return file;
         }
         Arena arena = Arena.ofShared();
-        MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-        disableReadAhead(mapping);
-        return new MappedFile(file, arena, mapping);
+        try {
+            MemorySegment mapping = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            disableReadAhead(mapping);
+            return new MappedFile(file, arena, mapping);
+        } catch (IOException _) {
+            arena.close();
+            MAPPING_PERMITS.release();
+            return file;
+        }
+    }
+
+    static int computePermitCount(int mappingLimit, long heapBytes) {
+        return Math.clamp(mappingLimit - JVM_MAPPING_COUNT - heapBytes / HEAP_BYTES_PER_MAPPING, 0, mappingLimit);
+    }
+
+    private static int readMappingLimit() {
+        try {
+            // A read of less than the whole value, as by Files.readString, gets only its first digits.
+            return Integer.parseInt(
+                    Files.readAllLines(Path.of("/proc/sys/vm/max_map_count")).getFirst());
+        } catch (IOException _) {
+            return DEFAULT_MAPPING_LIMIT;
+        }
     }
 
     @Override

@@ -136,6 +136,13 @@ final class SystemCalls {
     }
 
     private static void invokeOnFile(Path path, int accessMode, FileOperation operation) throws IOException {
+        ReservedDescriptors.runOpener(() -> {
+            invokeOnce(path, accessMode, operation);
+            return path;
+        });
+    }
+
+    private static void invokeOnce(Path path, int accessMode, FileOperation operation) throws IOException {
         int errno;
         try (Arena arena = Arena.ofConfined()) {
             MemorySegment state = arena.allocate(STATE_LAYOUT);

@@ -57,6 +57,28 @@ class MappedFileTest {
         assertThat(readBytes(offset, byteCount)).containsOnly(0);
     }
 
+    /** The kernel maps no directory. */
+    @Test
+    void returnsUnmappedFileIfKernelRefusesMapping(@TempDir Path unmappable) throws IOException {
+        Files.createFile(unmappable.resolve("entry"));
+        try (FileChannel channel = FileChannel.open(unmappable)) {
+            DiskFile file = new ChannelFile(unmappable, channel, 4096);
+
+            assertThat(MappedFile.mapFile(file, channel)).isSameAs(file);
+        }
+    }
+
+    @Test
+    void leavesMappingsToHeap() {
+        long heapBytes = 96L << 30;
+        long granuleCount = heapBytes >> 21;
+
+        assertThat(MappedFile.computePermitCount(65_530, heapBytes) + granuleCount)
+                .isBetween(50_000L, 60_000L);
+        assertThat(MappedFile.computePermitCount(65_530, 2 * heapBytes)).isZero();
+        assertThat(MappedFile.computePermitCount(1 << 20, heapBytes)).isGreaterThan(900_000);
+    }
+
     @Test
     void rangeIsCachedOnlyAfterItHasBeenRead() {
         assumeThat(fileSystemType).as("a file system with a device").isNotEqualTo("tmpfs");

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,6 +19,8 @@ import org.junit.jupiter.api.io.TempDir;
 class RestrictedHostTest {
     private static final Path STRACE = Path.of("/usr/bin/strace");
     private static final int FILE_BYTES = 8192;
+
+    private static final List<FileChannel> HELD_FILES = new ArrayList<>();
 
     @TempDir
     Path directory;
@@ -34,16 +39,56 @@ class RestrictedHostTest {
             files.add(disk.openFile(name));
             Thread.sleep(1);
             if (files.size() == Integer.getInteger("fileCountAtLowerLimit", 0)) {
-                new ProcessBuilder(
-                                "prlimit",
-                                "--nofile=256",
-                                "--pid=" + ProcessHandle.current().pid())
-                        .start()
-                        .waitFor();
+                lowerLimit();
             }
+        }
+        if (Boolean.getBoolean("losesFreeDescriptors")) {
+            ReservedDescriptors.fillReserve();
+            useFiles(disk, "before");
+            holdDescriptorsAndLowerLimit();
+            useFiles(disk, "after");
         }
         disk.syncDirectory();
         System.out.print("opened " + files.size());
+    }
+
+    private static void lowerLimit() throws InterruptedException, IOException {
+        new ProcessBuilder(
+                        "prlimit",
+                        "--nofile=256",
+                        "--pid=" + ProcessHandle.current().pid())
+                .start()
+                .waitFor();
+    }
+
+    /** The descriptors stand for connections. They also take those that starting the process has freed. */
+    private static void holdDescriptorsAndLowerLimit() throws InterruptedException, IOException {
+        while (HELD_FILES.size() < 900) {
+            HELD_FILES.add(FileChannel.open(Path.of("/dev/null")));
+        }
+        lowerLimit();
+        try {
+            while (true) {
+                HELD_FILES.add(FileChannel.open(Path.of("/dev/null")));
+            }
+        } catch (FileSystemException _) {
+            System.out.print("exhausted, ");
+        }
+    }
+
+    private static void useFiles(FileDisk disk, String name) {
+        disk.renameFile(disk.listFiles().getFirst(), name);
+        try (DiskFile file = disk.openFile(name)) {
+            file.startWriteback();
+            file.readFromDevice(0, ByteBuffer.allocate(1));
+            disk.syncDirectory();
+        }
+    }
+
+    @Test
+    void usesFilesWhileConnectionsHoldAllOtherDescriptors() throws Exception {
+        assertThat(runChild(1, "env", "JAVA_TOOL_OPTIONS=-DlosesFreeDescriptors=true"))
+                .endsWith("exhausted, opened 1");
     }
 
     @Test
