@@ -8,6 +8,7 @@ import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.local.LocalOptions;
 import io.domicile.protocol.Topology;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +18,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.compress.compressors.zstandard.ZstdCompressorOutputStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -152,6 +154,20 @@ class HostIT {
                 .containsPattern("domicile_customers.shard=.0.. [2-9]")
                 .containsPattern("domicile_version.version=.\\d")
                 .containsPattern("domicile_memory_bytes.kind=.resident.. [1-9]");
+    }
+
+    @Test
+    void importsZstandardFileWhileTemporaryDirectoryIsNoexec() throws IOException {
+        Path file = directory.resolve("import.jsonl.zst");
+        try (OutputStream output = new ZstdCompressorOutputStream(Files.newOutputStream(file))) {
+            output.write("{\"customer\": \"us:zstd\", \"key\": \"key\", \"value\": \"value\"}"
+                    .getBytes(StandardCharsets.UTF_8));
+        }
+        List<String> command = new ArrayList<>(createServerCommand(NODES.getFirst()));
+        command.subList(command.indexOf("server"), command.size()).clear();
+        command.addAll(List.of("import", file.toString(), "--dir=" + root));
+
+        assertThat(CommandResult.runCommand(command).requireSuccess().stdout()).contains("imported 1 records");
     }
 
     @ParameterizedTest
