@@ -2,6 +2,7 @@ package io.domicile.client;
 
 import io.domicile.protocol.wire.ExportPage;
 import io.domicile.protocol.wire.ImportKeys;
+import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.ResultPage;
 import io.domicile.protocol.wire.Scan;
@@ -227,9 +228,8 @@ public final class BlockingClient {
         return awaitResult(() -> client.createCustomer(customerId, home, options, awaitsImportedKeys));
     }
 
-    TransactionResult transactInImport(
-            String customerId, List<Operation> operations, RequestOptions options, long runId, long replacedRunId) {
-        return awaitResult(() -> client.transactInImport(customerId, operations, options, runId, replacedRunId));
+    TransactionResult transactInImport(String customerId, List<Operation> operations, Request importFields) {
+        return awaitResult(() -> client.transactInImport(customerId, operations, importFields));
     }
 
     ResultPage listResults(RestoreRecords query) {

@@ -594,10 +594,10 @@ public final class DomicileClient implements AutoCloseable {
     }
 
     CompletableFuture<TransactionResult> transactInImport(
-            String customerId, List<Operation> operations, RequestOptions options, long runId, long replacedRunId) {
+            String customerId, List<Operation> operations, Request importFields) {
         return sender.createFuture(transactionDecoder, listener -> {
             ListenerCall call = ListenerCall.acquireCall();
-            encoder.encodeTransaction(customerId, operations, options, runId, replacedRunId, call);
+            encoder.encodeTransaction(customerId, operations, RequestOptions.DEFAULT, importFields, call);
             sender.sendCall(call, listener);
         });
     }

@@ -60,15 +60,10 @@ public final class OperatorCalls {
         return client.createCustomer(customerId, home, options, awaitsImportedKeys);
     }
 
-    /** A write fails with {@code Failure.import_run_id} if the last import of the customer was neither {@code runId} nor {@code replacedRunId}. Role app suffices. */
+    /** {@code importFields} has only {@code import_run_id}, {@code replaced_import_run_id} and {@code import_batch}. Role app suffices. */
     public static TransactionResult transactInImport(
-            BlockingClient client,
-            String customerId,
-            List<Operation> operations,
-            RequestOptions options,
-            long runId,
-            long replacedRunId) {
-        return client.transactInImport(customerId, operations, options, runId, replacedRunId);
+            BlockingClient client, String customerId, List<Operation> operations, Request importFields) {
+        return client.transactInImport(customerId, operations, importFields);
     }
 
     /** Makes each idempotency key of {@code command} that the customer lacks answer with {@code outcome_unknown}. Role app suffices. */

@@ -65,16 +65,15 @@ final class RequestEncoder {
 
     /** Validates a transaction, makes it the request of {@code call}, and returns its bytes. */
     Slice encodeTransaction(String customerId, List<Operation> transaction, RequestOptions options, ListenerCall call) {
-        return encodeTransaction(customerId, transaction, options, /* importRunId= */ 0, /* replacedRunId= */ 0, call);
+        return encodeTransaction(customerId, transaction, options, /* importFields= */ null, call);
     }
 
-    /** The two ids are as in {@link OperatorCalls#transactInImport}, or 0. */
+    /** {@code importFields} is as in {@link OperatorCalls#transactInImport}. */
     Slice encodeTransaction(
             String customerId,
             List<Operation> transaction,
             RequestOptions options,
-            long importRunId,
-            long replacedRunId,
+            @Nullable Request importFields,
             ListenerCall call) {
         Digest digest = computeDigest(customerId);
         ByteString issuer = getIssuer(customerId);
@@ -98,8 +97,9 @@ final class RequestEncoder {
         throwIfFailed(RequestValidator.validateTransactionSize(operations.size(), contentBytes));
         ProtoWriter writer = beginRequest(digest, issuer, options, byteCount, call);
         writer.writeBool(Request.LIMITS_REPLAY_FIELD_NUMBER, limitsReplays && options.maxReadBytes() > 0);
-        writer.writeFixed64(Request.IMPORT_RUN_ID_FIELD_NUMBER, importRunId);
-        writer.writeFixed64(Request.REPLACED_IMPORT_RUN_ID_FIELD_NUMBER, replacedRunId);
+        if (importFields != null) {
+            writer.writeFields(importFields);
+        }
         writer.writeLengthPrefix(Request.TRANSACTION_FIELD_NUMBER, byteCount);
         for (int index = 0; index < operations.size(); index++) {
             Operation operation = operations.get(index);

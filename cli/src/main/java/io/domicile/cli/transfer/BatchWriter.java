@@ -4,6 +4,8 @@ import com.google.protobuf.ByteString;
 import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.cli.transfer.ConditionalPuts.Conflict;
+import io.domicile.cli.transfer.ConditionalPuts.Outcome;
 import io.domicile.cli.transfer.ImportWindow.Batch;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.DomicileClient;
@@ -18,6 +20,7 @@ import io.domicile.protocol.wire.ImportKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
@@ -25,12 +28,16 @@ import java.util.function.Supplier;
 class BatchWriter {
     private final Router router;
     private final ForeignCreator foreignCreator;
-    private final ImportRun run = new ImportRun();
+    private final ImportRun run;
+
+    /** The customers who lack a record that an earlier run may not have written. They keep refusing keyed transactions, if they do. */
+    private final Set<String> incompleteCustomers = ConcurrentHashMap.newKeySet();
 
     /** Locating a region merges the clients' maps, which costs more than a small batch. */
     private final Map<String, Topology.Location> locationsByHome = new ConcurrentHashMap<>();
 
-    BatchWriter(Router router, ForeignCreator foreignCreator) {
+    BatchWriter(Router router, ForeignCreator foreignCreator, ImportRun run) {
+        this.run = run;
         this.router = router;
         this.foreignCreator = foreignCreator;
     }
@@ -49,19 +56,20 @@ class BatchWriter {
     }
 
     /** Throws the {@link DomicileException} of a batch that failed. */
-    void writeBatch(Batch batch) {
+    Outcome writeBatch(Batch batch) {
         String customerId = batch.target().customerId();
         String home = batch.target().home();
-        if (home == null) {
-            Retries.sendRequest(
-                    () -> router.routeClient(customerId, client -> createAndWrite(client, batch, client.getRegion())));
-        } else {
-            writeAtHome(batch, home);
-        }
+        return home == null
+                ? Retries.sendRequest(() ->
+                        router.routeClient(customerId, client -> createAndWrite(client, batch, client.getRegion())))
+                : writeAtHome(batch, home);
     }
 
     /** Ends the refusal of keyed transactions by a customer whose keys and records are written. It is idempotent. */
     void finishCustomer(ImportWindow.Target target) {
+        if (incompleteCustomers.remove(target.customerId())) {
+            return;
+        }
         String home = target.home();
         Retries.sendRequest(() -> home == null
                 ? router.routeClient(target.customerId(), client -> clearPendingKeys(client, target))
@@ -86,13 +94,13 @@ class BatchWriter {
     }
 
     /** No hint is followed: the line says in which jurisdiction its contents belong. */
-    private void writeAtHome(Batch batch, String home) {
+    private Outcome writeAtHome(Batch batch, String home) {
         String customerId = batch.target().customerId();
         String jurisdiction = locateHome(home).jurisdiction().name();
         DomicileClient client = Retries.sendRequest(() -> router.getClient(jurisdiction));
-        Supplier<Batch> write = () -> createAndWrite(client, batch, resolveHome(home, client.getTopology()));
+        Supplier<Outcome> write = () -> createAndWrite(client, batch, resolveHome(home, client.getTopology()));
         try {
-            Retries.sendRequest(write);
+            return Retries.sendRequest(write);
         } catch (DomicileException e) {
             if (e.getCode() != ErrorCode.WRONG_JURISDICTION || jurisdiction.equals(Router.getIssuer(customerId))) {
                 throw e;
@@ -101,8 +109,9 @@ class BatchWriter {
             foreignCreator.createIfMissing(
                     customerId,
                     resolveHome(home, client.getTopology()),
-                    batch.awaitsKeys() && RecordLine.supportsIdempotencyKeys(client));
-            Retries.sendRequest(write);
+                    batch.awaitsKeys() && RecordLine.supportsIdempotencyKeys(client),
+                    () -> run.addNewCustomer(client, customerId));
+            return Retries.sendRequest(write);
         }
     }
 
@@ -129,24 +138,44 @@ class BatchWriter {
     }
 
     /** Most imported customers are new, so it tries the creation first. */
-    private Batch createAndWrite(DomicileClient client, Batch batch, String home) {
+    private Outcome createAndWrite(DomicileClient client, Batch batch, String home) {
         String customerId = batch.target().customerId();
         boolean created = client.getJurisdiction().equals(Router.getIssuer(customerId))
                 && createCustomer(client.asBlocking(), batch, home);
+        if (created) {
+            run.addNewCustomer(client, customerId);
+        }
+        boolean mayCreateRecords = run.mayCreateRecords(client, customerId);
         // A move refuses the pin but not the records, and a rejected line must write no record.
         if (batch.target().pinned()) {
-            client.asBlocking().rehome(customerId, home, true, RequestOptions.DEFAULT);
+            pinCustomer(client.asBlocking(), customerId, home);
         }
         importKeys(client.asBlocking(), batch);
-        if (!batch.operations().isEmpty()) {
-            ConditionalPuts.writeRecords(
-                    run.createSender(client.asBlocking(), customerId), batch.keys(), batch.operations());
-        } else if (!created) {
-            // The cheapest request that fails unless the customer resides in the client's jurisdiction.
-            client.asBlocking()
-                    .scan(customerId, ScanQuery.ofPrefix("").withLimit(1).withKeysOnly(true));
+        if (batch.puts().isEmpty()) {
+            if (!created) {
+                // The cheapest request that fails unless the customer resides in the client's jurisdiction.
+                client.asBlocking()
+                        .scan(customerId, ScanQuery.ofPrefix("").withLimit(1).withKeysOnly(true));
+            }
+            return new Outcome(0, Map.of());
         }
-        return batch;
+        // Like the hash of a request with an idempotency key, it is keyed, because it outlasts a purge.
+        long batchId = client.computeDigest(Router.getIssuer(customerId) + ":" + batch.computeFingerprint())
+                .low();
+        Outcome outcome = run.writeBatch(client, customerId, batchId, batch.puts(), mayCreateRecords);
+        if (!mayCreateRecords && outcome.conflictsByKey().containsValue(Conflict.POSSIBLY_DELETED)) {
+            incompleteCustomers.add(customerId);
+        }
+        return outcome;
+    }
+
+    /** The idempotency key keeps a repeated import from undoing a later re-home. */
+    private void pinCustomer(BlockingClient client, String customerId, String home) {
+        client.rehome(
+                customerId,
+                home,
+                true,
+                run.isOverwriting() ? RequestOptions.DEFAULT : RequestOptions.withIdempotencyKey("import/pin/" + home));
     }
 
     private static void importKeys(BlockingClient client, Batch batch) {

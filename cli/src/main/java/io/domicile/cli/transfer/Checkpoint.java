@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputFile the absolute path of an export's output; null before version 3
  * @param finished whether the command reached the end of its input; null before version 3
  * @param listingPosition of the last finished customer of {@code export --all}; otherwise null
+ * @param transferId random, and equal in all runs with this checkpoint; null before version 5
  */
 record Checkpoint(
         int formatVersion,
@@ -32,13 +33,15 @@ record Checkpoint(
         @Nullable Long outputChecksum,
         @Nullable String outputFile,
         @Nullable Boolean finished,
-        ResidentIterator.@Nullable Position listingPosition) {
-    private static final int FORMAT_VERSION = 4;
+        ResidentIterator.@Nullable Position listingPosition,
+        @Nullable Long transferId) {
+    private static final int FORMAT_VERSION = 5;
 
     /** Returns the checkpoint in {@code file}, or an empty one, and advances {@code input} to it. A listing has no input. */
     static Checkpoint resume(@Nullable Path file, String clusterId, @Nullable LineReader input) throws IOException {
         if (file == null || !Files.exists(file)) {
-            return new Checkpoint(FORMAT_VERSION, clusterId, null, 0, 0, 0, 0, 0, 0L, null, false, null);
+            return new Checkpoint(
+                    FORMAT_VERSION, clusterId, null, 0, 0, 0, 0, 0, 0L, null, false, null, ImportRun.createId());
         }
         Checkpoint saved = CommandFiles.readJson(file, Checkpoint.class);
         CommandException.requireArgument(
@@ -48,6 +51,11 @@ record Checkpoint(
                         && saved.trySkipInput(input),
                 "checkpoint " + file + " belongs to another cluster or input; delete it to start from the beginning");
         return saved;
+    }
+
+    /** Returns a new id for a checkpoint from before version 5. */
+    long getTransferId() {
+        return transferId != null ? transferId : ImportRun.createId();
     }
 
     /** Returns false if this checkpoint belongs to another input. */
@@ -85,7 +93,8 @@ record Checkpoint(
                 newOutputChecksum,
                 outputFile,
                 false,
-                newPosition);
+                newPosition,
+                transferId);
     }
 
     boolean hasReachedEnd() {
@@ -105,6 +114,7 @@ record Checkpoint(
                 outputChecksum,
                 newOutputFile,
                 isFinished,
-                listingPosition);
+                listingPosition,
+                transferId);
     }
 }

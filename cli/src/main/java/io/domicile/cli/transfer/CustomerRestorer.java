@@ -147,7 +147,8 @@ public final class CustomerRestorer {
             }
             pendingKeys.add(key.bytes());
         }
-        for (Operation put : batch.operations()) {
+        for (Put record : batch.puts()) {
+            Operation put = record.toOperation();
             if (pendingPuts.size() == Limits.MAX_RESTORED_RECORDS
                     || pendingBytes + put.getEncodedBytes() > Limits.MAX_TRANSACTION_BYTES) {
                 sendPart(/* hasMore= */ true);

@@ -40,8 +40,9 @@ final class ForeignCreator implements AutoCloseable {
      * Returns once the customer has moved to {@code home}, or at once if another client has used its id.
      *
      * @param awaitsKeys as in {@link OperatorCalls#createCustomer}
+     * @param beforeMove runs if the customer is one that an import has created, and is still without records
      */
-    void createIfMissing(String customerId, String home, boolean awaitsKeys) {
+    void createIfMissing(String customerId, String home, boolean awaitsKeys, Runnable beforeMove) {
         DomicileClient issuer = getIssuerClient(customerId, home);
         BlockingClient client = issuer.asBlocking();
         movePermits.acquireUninterruptibly();
@@ -55,6 +56,7 @@ final class ForeignCreator implements AutoCloseable {
                     issuer.getRegion(),
                     RequestOptions.withIdempotencyKey("import/create/" + home),
                     awaitsKeys));
+            beforeMove.run();
             Move move = Retries.sendRequest(() ->
                     client.startMove(customerId, home, PlacementOptions.withIdempotencyKey("import/move/" + home)));
             if (!Polling.waitUntil(Retries.REQUEST_TIMEOUT, POLL_INTERVAL, () -> hasEnded(client, move.moveId()))) {

@@ -27,10 +27,14 @@ import picocli.CommandLine.Parameters;
             "One record per line, with \"value\" (text) or \"value_base64\":",
             "  {\"customer\": \"eu:1\", \"home\": \"eu-1\", \"key\": \"name\", \"value\": \"Ada\"}",
             "A line with \"home\" is sent only to that region's jurisdiction. A bad line is reported by number and "
-                    + "skipped, and the exit code is then 1."
+                    + "skipped, and the exit code is then 1. So is a line whose record exists with another value. After an "
+                    + "interruption, repeat the command: it skips what is written."
         })
 public final class ImportCommand implements Callable<Integer> {
-    private static final int CONCURRENT_BATCHES = 4096;
+    private static final int MAX_CONCURRENT_BATCHES = 4096;
+
+    /** The share of the heap that justifies one more thread, whose stack is on the heap. */
+    private static final int HEAP_BYTES_PER_BATCH = 128 << 10;
 
     private final Console console;
 
@@ -43,6 +47,11 @@ public final class ImportCommand implements Callable<Integer> {
             description = "Save progress in this file, and resume from it if it exists.")
     private @Nullable Path checkpointFile;
 
+    @Option(
+            names = "--overwrite",
+            description = "Replace existing records, also those that an application has written.")
+    private boolean overwrites;
+
     @Mixin
     private ConnectionOptions connection;
 
@@ -52,15 +61,24 @@ public final class ImportCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        long heapBytes = Runtime.getRuntime().maxMemory();
         try (FileChannel _ = FileLocks.lockCheckpoint(checkpointFile);
                 InputStream stream = Decompression.openInput(console, inputFile);
                 Router router = connection.connectForContents(TransferProgress::configureClient);
                 ForeignCreator foreignCreator = new ForeignCreator(() -> connection.connect(Role.ADMIN));
                 ExecutorService executor = Executors.newFixedThreadPool(
-                        CONCURRENT_BATCHES, Thread.ofVirtual().factory())) {
+                        Math.clamp(heapBytes / HEAP_BYTES_PER_BATCH, 1, MAX_CONCURRENT_BATCHES),
+                        Thread.ofVirtual().factory())) {
             LineReader input = new LineReader(stream, ImportWindow.MAX_LINE_BYTES);
             TransferProgress progress = new TransferProgress(console, "imported", checkpointFile, router, input);
-            new Importer(new BatchWriter(router, foreignCreator), executor, progress).importLines(input);
+            ImportRun run = new ImportRun(overwrites ? progress.getCheckpoint().getTransferId() : 0);
+            Importer importer =
+                    new Importer(new BatchWriter(router, foreignCreator, run), executor, progress, heapBytes);
+            importer.importLines(input);
+            if (importer.getUnchangedRecordCount() > 0) {
+                console.printProgress(importer.getUnchangedRecordCount()
+                        + " records were not written again, because they were already imported or had their values");
+            }
             console.printResult(progress.getSummary(), progress::formatSummary);
             progress.requireNoRejection();
         }

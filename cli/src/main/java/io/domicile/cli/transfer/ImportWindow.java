@@ -7,13 +7,16 @@ import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.Problems;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileException;
-import io.domicile.client.Operation;
+import io.domicile.protocol.Hashes;
 import io.domicile.protocol.Limits;
 import io.domicile.server.json.InvalidJsonException;
 import io.domicile.server.json.OperationJson;
 import io.domicile.server.json.StrictJson;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
@@ -42,8 +45,9 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
 
     private static final Pattern ELEMENT_SEPARATOR = Pattern.compile("}\\s*,\\s*\\{");
 
+    // These limits must not depend on the heap: a repeated import finds its receipts only if it forms the same batches.
     private static final int MAX_WINDOW_LINES = 32_768;
-    private static final int MAX_WINDOW_BYTES = 32 << 20;
+    private static final int MAX_WINDOW_BYTES = 16 << 20;
     private static final int BATCH_BYTES = 512 << 10;
 
     /**
@@ -59,9 +63,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
     /**
      * One transaction.
      *
-     * @param keys the key of each operation
-     * @param operations empty if the lines only create the customer
-     * @param lineNumbers includes the lines that the operations override; the last is the highest
+     * @param puts empty if the lines only create the customer
+     * @param lineNumbers includes the lines that the puts override; the last is the highest
      * @param lineNumbersByKey the part of {@code lineNumbers} that has each key; it may have other keys too
      * @param versions of the records with this target in the window; a line without one counts as 0
      * @param idempotencyKeys those of {@code lineNumbers} and of lines that a later batch overrides; they precede the transaction
@@ -70,8 +73,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
      */
     record Batch(
             Target target,
-            List<String> keys,
-            List<Operation> operations,
+            List<Put> puts,
             List<Long> lineNumbers,
             Map<String, List<Long>> lineNumbersByKey,
             LongSummaryStatistics versions,
@@ -84,15 +86,13 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         }
 
         private Batch copyWithMoreKeys() {
-            return new Batch(
-                    target, keys, operations, lineNumbers, lineNumbersByKey, versions, idempotencyKeys, digests, true);
+            return new Batch(target, puts, lineNumbers, lineNumbersByKey, versions, idempotencyKeys, digests, true);
         }
 
         /** Returns an empty batch of the same target and window. */
         private Batch createSuccessor() {
             return new Batch(
                     target,
-                    new ArrayList<>(),
                     new ArrayList<>(),
                     new ArrayList<>(),
                     lineNumbersByKey,
@@ -103,24 +103,50 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         }
 
         long countBytes() {
-            return operations.stream().mapToLong(Operation::getEncodedBytes).sum();
+            return puts.stream()
+                    .mapToLong(put -> put.toOperation().getEncodedBytes())
+                    .sum();
+        }
+
+        /** Returns a hash of the records and their line numbers, without which a later line could not restore an earlier value. */
+        String computeFingerprint() {
+            MessageDigest hash = Hashes.createSha256();
+            ByteBuffer header = ByteBuffer.allocate(2 * Long.BYTES + 2 * Integer.BYTES);
+            for (Put put : puts) {
+                byte[] key = put.key().getBytes(StandardCharsets.UTF_8);
+                Instant deadline = put.deadline();
+                hash.update(header.clear()
+                        .putLong(lineNumbersByKey
+                                .getOrDefault(put.key(), lineNumbers)
+                                .getLast())
+                        .putLong(deadline == null ? 0 : deadline.toEpochMilli())
+                        .putInt(key.length)
+                        .putInt(put.value().size())
+                        .flip());
+                hash.update(key);
+                hash.update(put.value().toByteString().asReadOnlyByteBuffer());
+            }
+            return Base64.getUrlEncoder().withoutPadding().encodeToString(hash.digest());
         }
     }
 
     private sealed interface ParsedLine {}
 
-    /** A valid line. Its key and operation are null if it only creates the customer. */
+    /** A valid line. Its put is null if it only creates the customer. */
     private record Entry(
             Target target,
             long lineNumber,
-            @Nullable String key,
-            @Nullable Operation operation,
-            int byteCount,
+            @Nullable Put put,
             long version,
             List<IdempotencyKey> idempotencyKeys,
             boolean hasMoreKeys,
             @Nullable String digest)
-            implements ParsedLine {}
+            implements ParsedLine {
+        @Nullable
+        String getKey() {
+            return put == null ? null : put.key();
+        }
+    }
 
     /** A line with only a bracket of a JSON array. */
     private record Bracket() implements ParsedLine {}
@@ -167,6 +193,10 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 customersWithLaterKeys.add(batch.target().customerId());
             }
         }
+    }
+
+    ImportWindow copyWithoutBatches() {
+        return new ImportWindow(List.of(), rejections, lineCount, inputChecksum);
     }
 
     boolean isEmpty() {
@@ -217,21 +247,21 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         String key = fields.key();
         if (key == null) {
             requireArgument(fields.value() == null && fields.valueBase64() == null, "field 'key' is missing or null");
-            return new Entry(target, line.number(), null, null, 0, 0, idempotencyKeys, hasMoreKeys, fields.digest());
+            return new Entry(target, line.number(), null, 0, idempotencyKeys, hasMoreKeys, fields.digest());
         }
         // One bad operation would fail the other lines of its transaction, so the limits are checked here.
         requireArgument(!key.isEmpty(), "field 'key' is empty");
         requireSize("key", Contents.ofUtf8(key), Limits.MAX_KEY_BYTES);
         Contents value = decodeValue(fields);
         requireSize("value", value, Limits.MAX_VALUE_BYTES);
-        Operation put = Operation.put(key, value);
         String expiresAt = fields.expiresAt();
+        Put put = new Put(key, value, expiresAt == null ? null : OperationJson.parseDeadline(expiresAt));
+        // It validates the deadline.
+        var _ = put.toOperation();
         return new Entry(
                 target,
                 line.number(),
-                key,
-                expiresAt == null ? put : put.withDeadline(OperationJson.parseDeadline(expiresAt)),
-                value.size(),
+                put,
                 Objects.requireNonNullElse(fields.version(), 0L),
                 idempotencyKeys,
                 hasMoreKeys,
@@ -313,14 +343,13 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
     private static void addBatches(Target target, List<Entry> entries, List<Batch> batches) {
         Map<String, List<Long>> lineNumbersByKey = new HashMap<>();
         LongSummaryStatistics versions = entries.stream()
-                .filter(entry -> entry.key() != null)
+                .filter(entry -> entry.getKey() != null)
                 .mapToLong(Entry::version)
                 .summaryStatistics();
         Set<String> digests =
                 entries.stream().map(Entry::digest).filter(Objects::nonNull).collect(Collectors.toSet());
         Batch batch = new Batch(
                 target,
-                new ArrayList<>(),
                 new ArrayList<>(),
                 new ArrayList<>(),
                 lineNumbersByKey,
@@ -333,14 +362,14 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         // By the number of the overriding line. Its batch reports the overridden ones too.
         Map<Long, List<IdempotencyKey>> overriddenLineKeys = new HashMap<>();
         for (Entry entry : entries) {
-            if (entry.key() != null) {
+            if (entry.getKey() != null) {
                 lineNumbersByKey
-                        .computeIfAbsent(entry.key(), _ -> new ArrayList<>())
+                        .computeIfAbsent(entry.getKey(), _ -> new ArrayList<>())
                         .add(entry.lineNumber());
             }
         }
         for (Entry entry : entries) {
-            List<Long> lineNumbers = lineNumbersByKey.getOrDefault(entry.key(), List.of(entry.lineNumber()));
+            List<Long> lineNumbers = lineNumbersByKey.getOrDefault(entry.getKey(), List.of(entry.lineNumber()));
             if (lineNumbers.getLast() != entry.lineNumber()) {
                 overriddenLineKeys
                         .computeIfAbsent(lineNumbers.getLast(), _ -> new ArrayList<>())
@@ -349,19 +378,18 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 batch.idempotencyKeys().addAll(entry.idempotencyKeys());
                 continue;
             }
-            if (batch.operations().size() == Limits.MAX_OPERATIONS || byteCount >= BATCH_BYTES) {
+            if (batch.puts().size() == Limits.MAX_OPERATIONS || byteCount >= BATCH_BYTES) {
                 batch = batch.createSuccessor();
                 batches.add(batch);
                 byteCount = 0;
             }
-            if (entry.key() != null && entry.operation() != null) {
-                batch.keys().add(entry.key());
-                batch.operations().add(entry.operation());
+            if (entry.put() != null) {
+                batch.puts().add(entry.put());
+                byteCount += entry.put().value().size();
             }
             batch.idempotencyKeys().addAll(overriddenLineKeys.getOrDefault(entry.lineNumber(), List.of()));
             batch.idempotencyKeys().addAll(entry.idempotencyKeys());
             batch.lineNumbers().addAll(lineNumbers);
-            byteCount += entry.byteCount();
         }
     }
 }

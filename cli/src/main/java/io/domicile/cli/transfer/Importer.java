@@ -5,6 +5,7 @@ import io.domicile.cli.console.Problems;
 import io.domicile.cli.transfer.ImportWindow.Batch;
 import io.domicile.cli.transfer.ImportWindow.Target;
 import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
 import io.domicile.server.json.ProblemJson;
 import java.io.IOException;
 import java.util.ArrayDeque;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 final class Importer {
     private static final int MAX_PENDING_WINDOWS = 3;
 
+    /** The heap for one window and its requests, with room for the collector. */
+    private static final long HEAP_BYTES_PER_WINDOW = 160 << 20;
+
     /** A request's timeout includes its time in the client's queue. This many bytes take 7 s at 10 Mbit/s. */
     private static final int MAX_BYTES_IN_FLIGHT = 8 << 20;
 
@@ -36,6 +41,8 @@ final class Importer {
     private final Executor executor;
     private final TransferProgress progress;
     private final Semaphore bytePermits = new Semaphore(MAX_BYTES_IN_FLIGHT, true);
+    private final int maxUnwrittenWindows;
+    private final LongAdder unchangedRecordCount = new LongAdder();
     private final Deque<PendingWindow> pendingWindows = new ArrayDeque<>();
 
     /** The customers of the latest window whose keys are complete, and who may refuse keyed transactions until their last record. */
@@ -45,8 +52,9 @@ final class Importer {
     private final AtomicReference<@Nullable DomicileException> fatalError = new AtomicReference<>();
 
     /**
-     * A window whose batches are being written.
+     * A window whose batches are being written. Only their tasks refer to the contents.
      *
+     * @param window has no batches
      * @param results by batch, and then by finished customer
      * @param writesByCustomer each completes with the customer's last batch in the window
      */
@@ -63,7 +71,8 @@ final class Importer {
     /** The target of a customer's latest batch, and the writes that its batches wait for. */
     private record Dependency(Target target, CompletableFuture<?> earlierWrites) {}
 
-    Importer(BatchWriter writer, Executor executor, TransferProgress progress) {
+    Importer(BatchWriter writer, Executor executor, TransferProgress progress, long heapBytes) {
+        this.maxUnwrittenWindows = Math.clamp(heapBytes / HEAP_BYTES_PER_WINDOW, 1, MAX_PENDING_WINDOWS);
         this.writer = writer;
         this.executor = executor;
         this.progress = progress;
@@ -71,13 +80,12 @@ final class Importer {
 
     /** Imports the remaining lines of {@code input}. */
     void importLines(LineReader input) throws IOException {
-        ImportWindow firstWindow = ImportWindow.read(input);
-        if (firstWindow.isEmpty()) {
+        ImportWindow window = ImportWindow.read(input);
+        if (window.isEmpty()) {
             progress.requireUnfinishedCheckpoint();
         }
         progress.startRun(null);
         boolean followsCheckpoint = progress.getCheckpoint().lineCount() > 0;
-        ImportWindow window = firstWindow;
         while (!window.isEmpty()) {
             PendingWindow pending = startWindow(window, followsCheckpoint);
             followsCheckpoint = false;
@@ -85,6 +93,9 @@ final class Importer {
             if (pendingWindows.size() == MAX_PENDING_WINDOWS) {
                 finishWindow(pendingWindows.remove());
             }
+            // In the interpreter, the variable would keep the written batches reachable.
+            window = pending.window();
+            waitForMemory();
             window = ImportWindow.read(input);
             finishCustomers(pending, window);
         }
@@ -94,9 +105,22 @@ final class Importer {
         progress.finishRun();
     }
 
+    /** Returns the number of records that needed no write, because they had their values or an earlier run had written them. */
+    long getUnchangedRecordCount() {
+        return unchangedRecordCount.sum();
+    }
+
+    /** Waits until the heap has space for another window. */
+    private void waitForMemory() {
+        pendingWindows.reversed().stream()
+                .skip(maxUnwrittenWindows - 1L)
+                .flatMap(pending -> pending.results().stream())
+                .forEach(CompletableFuture::join);
+    }
+
     /** With {@code followsCheckpoint}, an earlier run may have stored the keys of any customer in {@code window}. */
     private PendingWindow startWindow(ImportWindow window, boolean followsCheckpoint) {
-        PendingWindow pending = new PendingWindow(window, new ArrayList<>(), new HashMap<>());
+        PendingWindow pending = new PendingWindow(window.copyWithoutBatches(), new ArrayList<>(), new HashMap<>());
         Map<String, Dependency> dependenciesByCustomer = new HashMap<>();
         for (Batch batch : window.batches()) {
             writer.selectJurisdiction(batch);
@@ -166,15 +190,18 @@ final class Importer {
         int permitCount = Math.clamp(batch.countBytes(), 0, MAX_BYTES_IN_FLIGHT);
         bytePermits.acquireUninterruptibly(permitCount);
         try {
-            if (fatalError.get() == null) {
-                writer.writeBatch(batch);
+            if (fatalError.get() != null) {
+                return new BatchResult(0, List.of());
             }
-            return new BatchResult(batch.operations().size(), List.of());
-        } catch (WriteConflictException e) {
-            List<Long> lineNumbers = e.getKeys().stream()
-                    .flatMap(key -> batch.lineNumbersByKey().getOrDefault(key, List.of()).stream())
-                    .toList();
-            return new BatchResult(batch.operations().size() - e.getKeys().size(), rejectLines(lineNumbers, e));
+            ConditionalPuts.Outcome outcome = writer.writeBatch(batch);
+            unchangedRecordCount.add(outcome.unchangedCount());
+            List<Rejection> rejections = new ArrayList<>();
+            outcome.conflictsByKey()
+                    .forEach((key, conflict) -> rejections.addAll(rejectLines(
+                            batch.lineNumbersByKey().getOrDefault(key, List.of()),
+                            new CommandException(ErrorCode.CONDITION_FAILED.getCodeName(), conflict.getDetail()))));
+            return new BatchResult(
+                    batch.puts().size() - outcome.conflictsByKey().size(), rejections);
         } catch (DomicileException | CommandException e) {
             return reportFailure(batch.lineNumbers(), e);
         } finally {

@@ -58,13 +58,17 @@ record RecordLine(
         @Nullable String digest) {
     /** Returns whether all nodes of the jurisdiction of {@code client} store the idempotency keys of a line, with no rollback to follow. */
     static boolean supportsIdempotencyKeys(DomicileClient client) {
+        return isLevelActive(client, FeatureSet.RELEASE_0_5_LEVEL);
+    }
+
+    static boolean isLevelActive(DomicileClient client, int featureLevel) {
         int activeLevel = client.getTopology()
                 .findJurisdiction(client.getJurisdiction())
                 .orElseThrow()
                 .features()
                 .active()
                 .level();
-        return activeLevel >= FeatureSet.RELEASE_0_5_LEVEL;
+        return activeLevel >= featureLevel;
     }
 
     /** Returns a line without a record. */

@@ -137,9 +137,7 @@ class ImportWindowTest {
                 .mapToObj(index -> createLine("key" + index, "1"))
                 .collect(Collectors.joining("\n")));
 
-        assertThat(window.batches())
-                .extracting(batch -> batch.operations().size())
-                .containsExactly(128, 128, 44);
+        assertThat(window.batches()).extracting(batch -> batch.puts().size()).containsExactly(128, 128, 44);
     }
 
     @ParameterizedTest
@@ -156,7 +154,8 @@ class ImportWindowTest {
         ImportWindow window = readWindow(text.replace('\'', '"'));
 
         assertThat(window.rejections()).isEmpty();
-        assertThat(window.batches().getFirst().operations())
+        assertThat(window.batches().getFirst().puts())
+                .map(Put::toOperation)
                 .usingRecursiveFieldByFieldElementComparator()
                 .containsExactly(
                         Operation.put("a", Contents.ofUtf8("abcdef")), Operation.put("b", Contents.ofUtf8("2")));
@@ -172,7 +171,8 @@ class ImportWindowTest {
             }
         }
 
-        assertThat(readCompressedWindow(file.toByteArray()).batches().getFirst().keys())
+        assertThat(readCompressedWindow(file.toByteArray()).batches().getFirst().puts())
+                .map(Put::key)
                 .containsExactly("a", "b");
         assertThatThrownBy(() -> readCompressedWindow(Arrays.copyOf(file.toByteArray(), file.size() - 12)))
                 .hasMessageContaining("compression is truncated or damaged");
@@ -207,7 +207,8 @@ class ImportWindowTest {
                 .hasMessageContaining("another cluster or input");
 
         CommandFiles.writeJson(
-                file, new Checkpoint(1, "cluster", null, 2, firstRun.getChecksum(), 2, 0, 0, null, null, null, null));
+                file,
+                new Checkpoint(1, "cluster", null, 2, firstRun.getChecksum(), 2, 0, 0, null, null, null, null, null));
         Checkpoint version1 = Checkpoint.resume(file, "cluster", createReader("first\nsecond\nthird"));
         assertThat(version1.lineCount()).isEqualTo(2);
         assertThat(version1.hasOutputChecksum(0)).isFalse();

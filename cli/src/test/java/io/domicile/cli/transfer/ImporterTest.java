@@ -7,6 +7,8 @@ import io.domicile.cli.connection.Router;
 import io.domicile.cli.console.Console;
 import io.domicile.cli.console.Polling;
 import io.domicile.cli.directory.ClusterDirectory;
+import io.domicile.cli.transfer.ConditionalPuts.Conflict;
+import io.domicile.cli.transfer.ConditionalPuts.Outcome;
 import io.domicile.cli.transfer.ImportWindow.Batch;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
@@ -22,7 +24,9 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -45,6 +49,9 @@ class ImporterTest {
 
     /** The value of {@link #writtenRecordCount} at each call of {@link BatchWriter#finishCustomer}. */
     private final List<Long> recordCountsAtFinish = new CopyOnWriteArrayList<>();
+
+    private final Map<String, Conflict> conflictsByKey = new HashMap<>();
+    private long heapBytes = 1L << 30;
 
     @TempDir
     private Path directory;
@@ -83,10 +90,29 @@ class ImporterTest {
     }
 
     @Test
-    void rejectsOnlyLinesOfKeyWithConcurrentWriter() throws IOException {
-        TransferProgress.Summary summary = runImport(LINE + LINE.replace(": \"key", ": \"other") + LINE, _ -> {
-            throw new WriteConflictException(List.of("key"));
+    void startsNoWindowBeforeEarlierOneIsWrittenIfHeapIsSmall() throws IOException {
+        heapBytes = 256 << 20;
+        String input = IntStream.rangeClosed(0, 32_768)
+                .mapToObj(index -> formatLine(index, "value"))
+                .collect(Collectors.joining());
+        AtomicLong recordCountAtLastLine = new AtomicLong();
+
+        runImport(input, batch -> {
+            if (batch.lineNumbers().contains(1L)) {
+                Polling.sleep(Duration.ofSeconds(1));
+            } else if (batch.lineNumbers().contains(32_769L)) {
+                recordCountAtLastLine.set(writtenRecordCount.get());
+            }
         });
+
+        assertThat(recordCountAtLastLine).hasValue(32_768);
+    }
+
+    @Test
+    void rejectsOnlyLinesOfKeyWithConcurrentWriter() throws IOException {
+        conflictsByKey.put("key", Conflict.CONCURRENT_WRITER);
+
+        TransferProgress.Summary summary = runImport(LINE + LINE.replace(": \"key", ": \"other") + LINE, _ -> {});
 
         assertThat(summary.recordCount()).isOne();
         assertThat(summary.rejectedCount()).isEqualTo(2);
@@ -209,7 +235,7 @@ class ImporterTest {
     @Test
     void resolvesHomeInReplacedRegion() {
         try (Router router = createRouter()) {
-            BatchWriter writer = new BatchWriter(router, new ForeignCreator(this::createRouter));
+            BatchWriter writer = new BatchWriter(router, new ForeignCreator(this::createRouter), new ImportRun(0));
             assertThat(writer.resolveHome("former-2", router.getTopology())).isEqualTo("eu-2");
             assertThat(writer.resolveHome("eu-2", createTopology("newer-")))
                     .as("with an outdated directory")
@@ -243,11 +269,12 @@ class ImporterTest {
                     new PrintStream(errorOutput, true, StandardCharsets.UTF_8));
             TransferProgress progress =
                     new TransferProgress(console, "imported", directory.resolve("checkpoint"), router, input);
-            BatchWriter writer = new BatchWriter(router, new ForeignCreator(this::createRouter)) {
+            BatchWriter writer = new BatchWriter(router, new ForeignCreator(this::createRouter), new ImportRun(0)) {
                 @Override
-                void writeBatch(Batch batch) {
+                Outcome writeBatch(Batch batch) {
                     batchConsumer.accept(batch);
-                    writtenRecordCount.addAndGet(batch.operations().size());
+                    writtenRecordCount.addAndGet(batch.puts().size());
+                    return new Outcome(0, conflictsByKey);
                 }
 
                 @Override
@@ -255,7 +282,7 @@ class ImporterTest {
                     recordCountsAtFinish.add(writtenRecordCount.get());
                 }
             };
-            new Importer(writer, Thread::startVirtualThread, progress).importLines(input);
+            new Importer(writer, Thread::startVirtualThread, progress, heapBytes).importLines(input);
             return progress.getSummary();
         }
     }

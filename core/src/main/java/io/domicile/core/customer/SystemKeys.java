@@ -37,7 +37,7 @@ public final class SystemKeys {
     /** The value is an encoded {@code ResumePoint}. */
     public static final ByteString RESUME_POINT = ByteString.copyFrom(new byte[] {PREFIX, 'm'});
 
-    /** The value is the last {@code Request.import_run_id}, in big-endian order. */
+    /** The value is the last {@code Request.import_run_id}, in big-endian order. With a batch id appended, the key is that of a receipt, whose value is an encoded {@code ImportBatch}. */
     public static final ByteString IMPORT_RUN = ByteString.copyFrom(new byte[] {PREFIX, 'n'});
 
     /** It exists while a restore has dropped results that its later parts are to store again. */

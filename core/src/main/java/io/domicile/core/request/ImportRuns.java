@@ -12,46 +12,100 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
+import io.domicile.protocol.wire.ImportBatch;
+import io.domicile.protocol.wire.ImportReceipt;
 import io.domicile.protocol.wire.StoredRecord;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses the delayed write of an import once another run has written its customer. A running import repeats the refused write. */
+/**
+ * Guards the transactions of an import. It refuses a batch that the customer has a receipt of, and the delayed write of a run once
+ * another run has written the customer. A running import repeats the latter write.
+ */
 final class ImportRuns {
+    private static final long RECEIPT_RETENTION_MILLIS = Duration.ofDays(30).toMillis();
+
     private ImportRuns() {}
 
-    /** Returns the id of the run that has written the customer last, or 0 if there is none or {@code request} belongs to no run. */
-    static long readLastRunId(RecordReader reader, RequestView request) {
+    /** Returns the failure of {@code request}, or null. It reads nothing unless the request is an import's. */
+    static @Nullable Failure findFailure(RecordReader reader, RequestView request) {
         if (request.getImportRunId() == 0) {
-            return 0;
+            return null;
         }
+        long lastRunId = readLastRunId(reader);
+        ImportReceipt receipt = findReceipt(reader, request.getImportBatch());
+        Failure.Builder failure = Failure.newBuilder().setCode(FailureCode.FAILURE_CODE_CONDITION_FAILED);
+        if (receipt != null) {
+            return failure.setDetail("an import has written these lines")
+                    .setImportReceipt(receipt)
+                    .build();
+        }
+        return lastRunId == 0 || lastRunId == request.getImportRunId() || lastRunId == request.getReplacedImportRunId()
+                ? null
+                : failure.setDetail("another run of an import has written the customer")
+                        .setImportRunId(lastRunId)
+                        .build();
+    }
+
+    /**
+     * Adds the run id and the receipt of {@code request}, if it has them, to the {@code change} with {@code header}. The id outlasts
+     * every delayed attempt. The sender has checked the feature level of a receipt, which this node may learn later.
+     */
+    static void writeRecords(RequestView request, HeaderView header, ProtoWriter change) {
+        if (request.getImportRunId() == 0) {
+            return;
+        }
+        writeRecord(
+                SystemKeys.IMPORT_RUN,
+                encodeId(request.getImportRunId()),
+                Limits.REQUEST_ID_RETENTION_MILLIS,
+                header,
+                change);
+        ImportBatch batch = request.getImportBatch();
+        if (batch != null) {
+            writeRecord(createReceiptKey(batch), batch.toByteString(), RECEIPT_RETENTION_MILLIS, header, change);
+        }
+    }
+
+    private static long readLastRunId(RecordReader reader) {
         RecordView record = new RecordView();
         return reader.readRecord(Slice.copyOf(SystemKeys.IMPORT_RUN), record)
                 ? ByteBuffer.wrap(record.getValue().toByteArray()).getLong()
                 : 0;
     }
 
-    /** Returns the failure of {@code request} if its sender did not know of {@code lastRunId}, or null. */
-    static @Nullable Failure findFailure(RequestView request, long lastRunId) {
-        return lastRunId == 0 || lastRunId == request.getImportRunId() || lastRunId == request.getReplacedImportRunId()
+    private static @Nullable ImportReceipt findReceipt(RecordReader reader, @Nullable ImportBatch batch) {
+        RecordView record = new RecordView();
+        if (batch == null || !reader.readRecord(Slice.copyOf(createReceiptKey(batch)), record)) {
+            return null;
+        }
+        ImportBatch storedBatch = record.getValue().parseMessage(ImportBatch.parser());
+        return batch.getOverwriteId() != 0 && batch.getOverwriteId() != storedBatch.getOverwriteId()
                 ? null
-                : Failure.newBuilder()
-                        .setCode(FailureCode.FAILURE_CODE_CONDITION_FAILED)
-                        .setDetail("another run of an import has written the customer")
-                        .setImportRunId(lastRunId)
+                : ImportReceipt.newBuilder()
+                        .setBatch(storedBatch)
+                        .setVersion(record.getVersion())
                         .build();
     }
 
-    /** Adds the record of {@code runId} to the {@code change} with {@code header}. It outlasts every delayed attempt. */
-    static void writeRunId(long runId, HeaderView header, ProtoWriter change) {
+    private static ByteString createReceiptKey(ImportBatch batch) {
+        return SystemKeys.IMPORT_RUN.concat(encodeId(batch.getBatchId()));
+    }
+
+    private static ByteString encodeId(long id) {
+        return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES).putLong(id).array());
+    }
+
+    private static void writeRecord(
+            ByteString key, ByteString value, long retentionMillis, HeaderView header, ProtoWriter change) {
         change.writeMessage(
                 Change.MUTATIONS_FIELD_NUMBER,
                 StoredRecord.newBuilder()
-                        .setKey(SystemKeys.IMPORT_RUN)
-                        .setValue(ByteString.copyFrom(
-                                ByteBuffer.allocate(Long.BYTES).putLong(runId).array()))
+                        .setKey(key)
+                        .setValue(value)
                         .setVersion(header.getVersion())
-                        .setExpiresAtMillis(header.getWatermarkMillis() + Limits.REQUEST_ID_RETENTION_MILLIS)
+                        .setExpiresAtMillis(header.getWatermarkMillis() + retentionMillis)
                         .build());
     }
 }

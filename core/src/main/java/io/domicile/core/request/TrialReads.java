@@ -29,7 +29,7 @@ final class TrialReads {
                         record.setNeedsValue(operation.needsValue()));
             }
         }
-        ImportRuns.readLastRunId(
+        ImportRuns.findFailure(
                 (key, target) -> store.readRecord(view.getDigestHigh(), view.getDigestLow(), key, target), view);
         if (view.getCommandCase() == Request.CommandCase.START_MOVE) {
             store.getRecord(Requests.getDigest(view.toMessage()), SystemKeys.CREATION);

@@ -247,8 +247,7 @@ final class WriteExecutor {
     private void executeTransaction(
             OwnedCustomer customer, RequestView request, ProtoWriter response, Responder responder) {
         header.setVersion(header.getVersion() + 1);
-        long lastRunId = ImportRuns.readLastRunId(customer::readLatestRecord, request);
-        Failure failure = ImportRuns.findFailure(request, lastRunId);
+        Failure failure = ImportRuns.findFailure(customer::readLatestRecord, request);
         failure = failure != null
                 ? failure
                 : evaluator.evaluate(customer, request, customer::readLatestRecord, header.getVersion(), response);
@@ -264,8 +263,8 @@ final class WriteExecutor {
         for (int index = 0; index < evaluator.getMutationCount(); index++) {
             evaluator.getMutation(index).writeTo(changeWriter, Change.MUTATIONS_FIELD_NUMBER);
         }
-        if (request.getImportRunId() != lastRunId && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
-            ImportRuns.writeRunId(request.getImportRunId(), header, changeWriter);
+        if (localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+            ImportRuns.writeRecords(request, header, changeWriter);
         }
         proposeEncodedChange(customer, request, customer.getPlacement(), response, responder);
         customer.setReadDeadline(evaluator.getReadDeadlineMillis());

@@ -12,6 +12,7 @@ import com.google.protobuf.WireFormat;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.wire.ImportBatch;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Request.CommandCase;
 import io.domicile.protocol.wire.Transaction;
@@ -61,6 +62,7 @@ public final class RequestView {
     private final Slice issuer = new Slice();
     private final Slice idempotencyKey = new Slice();
     private final Slice firstKey = new Slice();
+    private @Nullable ImportBatch importBatch;
     private final RequestIdView requestId = new RequestIdView();
     private final ScanView scan = new ScanView();
 
@@ -163,6 +165,7 @@ public final class RequestView {
         maxReadBytes = 0;
         limitsReplay = false;
         importRunId = 0;
+        importBatch = null;
         replacedImportRunId = 0;
         remainingMillis = Long.MAX_VALUE;
         isAwaitingExpiry = false;
@@ -269,6 +272,10 @@ public final class RequestView {
 
     public long getImportRunId() {
         return importRunId;
+    }
+
+    public @Nullable ImportBatch getImportBatch() {
+        return importBatch;
     }
 
     public long getReplacedImportRunId() {
@@ -453,6 +460,7 @@ public final class RequestView {
                 case (Request.IMPORT_RUN_ID_FIELD_NUMBER << 3) | FIXED64 -> importRunId = reader.readFixed64();
                 case (Request.REPLACED_IMPORT_RUN_ID_FIELD_NUMBER << 3) | FIXED64 ->
                     replacedImportRunId = reader.readFixed64();
+                case (Request.IMPORT_BATCH_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> importBatch = readImportBatch(tag);
                 case (Request.PART_FIELD_NUMBER << 3) | LENGTH_DELIMITED -> part = readPart(tag);
                 case (Request.HOME_JURISDICTION_FIELD_NUMBER << 3) | LENGTH_DELIMITED ->
                     readString("home jurisdiction", new Slice());
@@ -475,10 +483,21 @@ public final class RequestView {
         if (part != null) {
             throw new MalformedMessageException("a request has two parts");
         }
+        return readNestedMessage(tag).parseMessage(PART_PARSER);
+    }
+
+    private ImportBatch readImportBatch(int tag) {
+        if (importBatch != null) {
+            throw new MalformedMessageException("a request has two import batches");
+        }
+        return readNestedMessage(tag).parseMessage(ImportBatch.parser());
+    }
+
+    private Slice readNestedMessage(int tag) {
         int offset = reader.getPosition();
         skipNestedFields(Request.getDescriptor(), tag);
         Slice field = new Slice().wrap(encoded.getArray(), offset, reader.getPosition() - offset);
-        return new ProtoReader().wrap(field).readBytes(new Slice()).parseMessage(PART_PARSER);
+        return new ProtoReader().wrap(field).readBytes(new Slice());
     }
 
     private void readString(String name, Slice target) {

@@ -4,22 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import io.domicile.cli.transfer.ConditionalPuts;
-import io.domicile.cli.transfer.ConditionalPuts.TransactionSender;
+import io.domicile.cli.transfer.ConditionalPuts.Conflict;
+import io.domicile.cli.transfer.ConditionalPuts.Outcome;
 import io.domicile.cli.transfer.ImportRun;
+import io.domicile.cli.transfer.Put;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
-import io.domicile.client.Operation;
-import io.domicile.client.RequestOptions;
 import io.domicile.client.TransactionResult;
 import io.domicile.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,10 +28,12 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Reorders the requests with which {@code import} and {@code customer restore} write records. */
+/** Reorders the requests with which {@code import --overwrite} writes records. */
 class ConditionalPutsIT {
     @RegisterExtension
     private static final ClusterExtension CLUSTER = new ClusterExtension();
+
+    private static final long OVERWRITE_ID = 1;
 
     private final String customerId = "us:" + UUID.randomUUID();
     private DomicileClient client;
@@ -51,21 +54,14 @@ class ConditionalPutsIT {
     @CsvSource({"false, 1", "true, 1", "true, 3"})
     void delayedRequestOfInterruptedRunOverwritesNothing(boolean recordExists, int delayedRequestNumber) {
         if (recordExists) {
-            writeValue(this::sendTransaction, "stored", List.of("key"));
+            client.asBlocking().put(customerId, "key", Contents.ofUtf8("stored"));
         }
-        List<List<Operation>> requests = new ArrayList<>();
-        TransactionSender delayingSender = (operations, options) -> {
-            requests.add(operations);
-            if (requests.size() == delayedRequestNumber) {
-                throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
-            }
-            return sendTransaction(operations, options);
-        };
-        assertThatThrownBy(() -> writeValue(delayingSender, "old", List.of("key")))
+        List<Supplier<TransactionResult>> requests = new ArrayList<>();
+        assertThatThrownBy(() -> importValue(createInterruptedRun(requests, delayedRequestNumber), "old", "key"))
                 .hasMessageContaining("timed out");
-        writeValue(this::sendTransaction, "new", List.of("key"));
+        client.asBlocking().put(customerId, "key", Contents.ofUtf8("new"));
 
-        Throwable error = catchThrowable(() -> sendTransaction(requests.getLast(), RequestOptions.DEFAULT));
+        Throwable error = catchThrowable(requests.getLast()::get);
 
         assertValue("new", List.of("key"));
         assertThat(error).hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
@@ -76,18 +72,12 @@ class ConditionalPutsIT {
     @CsvSource({"false, 1", "true, 1", "true, 2"})
     void delayedRequestOfInterruptedRunRevivesNoDeletedRecord(boolean hasEarlierRun, int delayedRequestNumber) {
         if (hasEarlierRun) {
-            importValue(new ImportRun(), "earlier", "other");
+            importValue(new ImportRun(OVERWRITE_ID), "earlier", "other");
         }
         List<Supplier<TransactionResult>> requests = new ArrayList<>();
-        ImportRun interruptedRun = new ImportRun(request -> {
-            requests.add(request);
-            if (requests.size() == delayedRequestNumber) {
-                throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
-            }
-            return request.get();
-        });
+        ImportRun interruptedRun = createInterruptedRun(requests, delayedRequestNumber);
         assertThatThrownBy(() -> importValue(interruptedRun, "old", "key")).hasMessageContaining("timed out");
-        importValue(new ImportRun(), "new", "key");
+        importValue(new ImportRun(OVERWRITE_ID), "new", "key");
         client.asBlocking().delete(customerId, "key");
 
         assertThatThrownBy(requests.getLast()::get).hasFieldOrPropertyWithValue("code", ErrorCode.CONDITION_FAILED);
@@ -98,7 +88,7 @@ class ConditionalPutsIT {
 
     @Test
     void alternatingRunsBothWrite() {
-        List<ImportRun> runs = List.of(new ImportRun(), new ImportRun());
+        List<ImportRun> runs = List.of(new ImportRun(OVERWRITE_ID), new ImportRun(OVERWRITE_ID));
 
         for (int index = 0; index < 4; index++) {
             importValue(runs.get(index % 2), "value " + index, "key");
@@ -111,18 +101,17 @@ class ConditionalPutsIT {
     void refusesOnlyRecordThatChangesBeforeEveryRequest() {
         AtomicInteger requestCount = new AtomicInteger();
 
-        Throwable error = catchThrowable(() -> writeValue(
-                (operations, options) -> {
-                    assertThat(requestCount.incrementAndGet()).isLessThan(100);
-                    client.asBlocking().put(customerId, "hot", Contents.ofUtf8("concurrent"));
-                    return sendTransaction(operations, options);
-                },
-                "imported",
-                List.of("cold", "hot", "idle")));
+        ImportRun run = new ImportRun(OVERWRITE_ID, request -> {
+            assertThat(requestCount.incrementAndGet()).isLessThan(100);
+            client.asBlocking().put(customerId, "hot", Contents.ofUtf8("concurrent"));
+            return request.get();
+        });
+
+        Outcome outcome = importValue(run, "imported", "cold", "hot", "idle");
 
         assertValue("concurrent", List.of("hot"));
         assertValue("imported", List.of("cold", "idle"));
-        assertThat(error).hasMessageContaining("during 8 attempts");
+        assertThat(outcome.conflictsByKey()).isEqualTo(Map.of("hot", Conflict.CONCURRENT_WRITER));
     }
 
     @Test
@@ -131,31 +120,33 @@ class ConditionalPutsIT {
             client.asBlocking().put(customerId, key, Contents.copyOf(new byte[Limits.MAX_VALUE_BYTES]));
         }
 
-        writeValue(this::sendTransaction, "small", List.of("a", "b", "c", "d"));
+        importValue(new ImportRun(OVERWRITE_ID), "small", "a", "b", "c", "d");
 
         assertValue("small", List.of("a", "b", "c", "d"));
     }
 
-    private void importValue(ImportRun run, String value, String key) {
-        writeValue(run.createSender(client.asBlocking(), customerId), value, List.of(key));
+    /** The run adds each request to {@code requests}, and fails instead of sending that with {@code delayedRequestNumber}. */
+    private static ImportRun createInterruptedRun(
+            List<Supplier<TransactionResult>> requests, int delayedRequestNumber) {
+        return new ImportRun(OVERWRITE_ID, request -> {
+            requests.add(request);
+            if (requests.size() == delayedRequestNumber) {
+                throw new DomicileException(ErrorCode.OUTCOME_UNKNOWN, "the request timed out");
+            }
+            return request.get();
+        });
     }
 
-    private TransactionResult sendTransaction(List<Operation> operations, RequestOptions options) {
-        return client.asBlocking().transact(customerId, operations, options);
+    private Outcome importValue(ImportRun run, String value, String... keys) {
+        List<Put> puts = Stream.of(keys)
+                .map(key -> new Put(key, Contents.ofUtf8(value), null))
+                .toList();
+        return run.writeBatch(client, customerId, /* batchId= */ value.hashCode(), puts, /* mayCreateRecords= */ true);
     }
 
     private void assertValue(String expected, List<String> keys) {
         for (String key : keys) {
             assertThat(client.asBlocking().get(customerId, key).value()).isEqualTo(Contents.ofUtf8(expected));
         }
-    }
-
-    private static void writeValue(TransactionSender sender, String value, List<String> keys) {
-        ConditionalPuts.writeRecords(
-                sender,
-                keys,
-                keys.stream()
-                        .map(key -> Operation.put(key, Contents.ofUtf8(value)))
-                        .toList());
     }
 }

@@ -5,13 +5,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.domicile.client.BlockingClient;
+import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Operation;
+import io.domicile.client.OperationResult;
 import io.domicile.client.Part;
 import io.domicile.client.Placement;
 import io.domicile.client.RequestOptions;
-import io.domicile.testing.KnownBugException;
 import io.domicile.testing.harness.Marker;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -38,7 +39,6 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code import} and {@code export} against a cluster. */
 class ImportExportIT {
@@ -71,10 +71,10 @@ class ImportExportIT {
 
         Curl curl = new Curl(CLUSTER, "us-2", "app");
         curl.putRecord("us:import", "00", "changed");
-        Files.writeString(file, formatLine("us:import", "us-2", "01", "appended"), StandardOpenOption.APPEND);
+        Files.writeString(file, formatLine("us:import", "us-2", "new", "appended"), StandardOpenOption.APPEND);
         assertThat(CLUSTER.runCommand(command).requireSuccess().stderr()).contains("resuming after line " + LINE_COUNT);
         assertThat(curl.getRecord("us:import", "00")).isEqualTo("changed");
-        assertThat(curl.getRecord("us:import", "01")).isEqualTo("appended");
+        assertThat(curl.getRecord("us:import", "new")).isEqualTo("appended");
     }
 
     /** The keys need several lines, import requests and export pages. */
@@ -185,9 +185,6 @@ class ImportExportIT {
 
     /** The first run has only the lines that an interrupted one has read. */
     @Test
-    @ExpectedToFail(
-            value = "The repeat writes the records of a served customer again",
-            withExceptions = KnownBugException.class)
     void repeatedImportKeepsRetryThatFirstRunHasAdmitted() throws IOException {
         String line =
                 "{\"customer\": \"%s\", \"key\": \"balance\", \"value\": \"1000\", \"idempotency_keys\": [\"old\"]}";
@@ -205,8 +202,80 @@ class ImportExportIT {
 
             long balance =
                     client.asBlocking().get("us:admitted", "balance").value().parseLong();
-            KnownBugException.checkPromise(() -> assertThat(balance).isEqualTo(1_100));
+            assertThat(balance).isEqualTo(1_100);
         }
+    }
+
+    /** The customer has several batches in two windows, and a key with a line in each window. */
+    @Test
+    void repeatedImportUndoesNoPutDeleteOrRehome() throws IOException {
+        List<String> lines = new ArrayList<>(List.of(
+                "{\"customer\": \"us:repeated\", \"home\": \"us-1\", \"pinned\": true}",
+                formatLine("us:repeated", "us-1", "twice", "first"),
+                formatLine("us:single", "us-1", "voucher", "unused")));
+        IntStream.range(0, 33_000).forEach(index -> lines.add(formatLine("us:repeated", "us-1", "key" + index, "old")));
+        runImport(lines.subList(0, 32_768)).requireSuccess();
+        lines.add(formatLine("us:repeated", "us-1", "twice", "last"));
+
+        try (DomicileClient connection = CLUSTER.openClient("us-1")) {
+            BlockingClient client = connection.asBlocking();
+            client.put("us:repeated", "key1", Contents.ofUtf8("new"));
+            client.delete("us:repeated", "key2");
+            client.delete("us:single", "voucher");
+            client.rehome("us:repeated", "us-2", true, RequestOptions.DEFAULT);
+
+            assertThat(runImport(lines).requireSuccess().stderr()).contains("32767 records were not written again");
+
+            assertThat(client.getAll("us:repeated", List.of("key1", "key2", "key32999", "twice"))
+                            .results())
+                    .map(result -> result.value().toByteString().toStringUtf8())
+                    .containsExactly("new", "", "old", "last");
+            assertThat(client.getAll("us:single", List.of("voucher")).results()).noneMatch(OperationResult::exists);
+            assertThat(client.locate("us:repeated").home()).isEqualTo("us-2");
+        }
+    }
+
+    @Test
+    void replacesRecordOfAnotherWriterOnlyWithOverwrite() throws IOException {
+        Curl curl = new Curl(CLUSTER, "us-1", "app");
+        curl.createCustomer("us:existing");
+        Stream.of("different", "equal", "expiring").forEach(key -> curl.putRecord("us:existing", key, "stored"));
+        List<String> lines = List.of(
+                formatLine("us:existing", "us-1", "different", "imported"),
+                formatLine("us:existing", "us-1", "equal", "stored"),
+                formatLine("us:existing", "us-1", "expiring", "stored")
+                        .replace("}", ",\"expires_at\":\"2999-01-01T00:00:00Z\"}"),
+                formatLine("us:existing", "us-1", "missing", "imported"));
+
+        for (int runIndex = 0; runIndex < 2; runIndex++) {
+            assertThat(runImport(lines).stderr())
+                    .containsSubsequence(
+                            "line 1: the record exists", "--overwrite", "line 3", "2 of 4 lines were rejected");
+        }
+        assertThat(curl.getRecord("us:existing", "different")).isEqualTo("stored");
+        assertThat(curl.getRecord("us:existing", "missing")).isEqualTo("imported");
+
+        runImport(lines, "--overwrite").requireSuccess();
+        assertThat(curl.getRecord("us:existing", "different")).isEqualTo("imported");
+        assertThat(runImport(lines.subList(2, 3)).requireSuccess().stderr()).contains("1 records were not written");
+    }
+
+    @Test
+    void resumedOverwriteSkipsLinesThatItsCheckpointLacks() throws IOException {
+        List<String> lines = List.of(formatLine("us:resumed", "us-1", "key", "imported"));
+        Path checkpoint = directory.resolve("checkpoint");
+        runImport(List.of(), "--overwrite", "--checkpoint=" + checkpoint).requireSuccess();
+        String initialCheckpoint = Files.readString(checkpoint);
+        runImport(lines, "--overwrite", "--checkpoint=" + checkpoint).requireSuccess();
+        Curl curl = new Curl(CLUSTER, "us-1", "app");
+        curl.putRecord("us:resumed", "key", "changed");
+
+        Files.writeString(checkpoint, initialCheckpoint);
+        runImport(lines, "--overwrite", "--checkpoint=" + checkpoint).requireSuccess();
+        assertThat(curl.getRecord("us:resumed", "key")).isEqualTo("changed");
+
+        runImport(lines, "--overwrite").requireSuccess();
+        assertThat(curl.getRecord("us:resumed", "key")).isEqualTo("imported");
     }
 
     @Test
@@ -348,7 +417,7 @@ class ImportExportIT {
 
         Path input = Files.write(
                 directory.resolve("input.jsonl"), List.of(formatLine("us:confined", "us-1", "key", "imported")));
-        String[] importCommand = {"import", input.toString(), "--checkpoint", directory + "/checkpoint"};
+        String[] importCommand = {"import", "--overwrite", input.toString(), "--checkpoint", directory + "/checkpoint"};
         runWithInitDirectory(importCommand).requireSuccess();
         Files.writeString(input, formatLine("eu:confined", "eu-1", "key", "imported"), StandardOpenOption.APPEND);
         assertThat(runWithInitDirectory(importCommand).stderr()).contains("wrong_jurisdiction: line 2");
@@ -420,7 +489,7 @@ class ImportExportIT {
         Path customerIds = Files.write(directory.resolve("ids"), Collections.nCopies(1000, customerId));
         Path output = directory.resolve("output");
         Path partial = directory.resolve("output.partial");
-        List<String> arguments = new ArrayList<>(List.of("export", "--file", output.toString()));
+        List<String> arguments = new ArrayList<>(List.of("export", "--separate-states", "--file", output.toString()));
         if (resumable) {
             arguments.addAll(List.of("--checkpoint", directory + "/checkpoint"));
         }
@@ -545,6 +614,7 @@ class ImportExportIT {
                         System.getProperty("domicile.home") + "/bin/domicile",
                         "export",
                         "--customers-from=-",
+                        "--separate-states",
                         "--file=" + output,
                         "--checkpoint=" + checkpoint,
                         "--dir=" + CLUSTER.getDirectory())
@@ -610,9 +680,10 @@ class ImportExportIT {
         assertThat(curl.getRecord("br:outage-import", "key")).isEqualTo("value");
     }
 
-    private CommandResult runImport(List<String> lines) throws IOException {
-        return CLUSTER.runCommand(
-                "import", Files.write(directory.resolve("input.jsonl"), lines).toString());
+    private CommandResult runImport(List<String> lines, String... options) throws IOException {
+        Path file = Files.write(directory.resolve("input.jsonl"), lines);
+        return CLUSTER.runCommand(Stream.concat(Stream.of("import", file.toString()), Stream.of(options))
+                .toArray(String[]::new));
     }
 
     private static CommandResult runExport(Path output, Path checkpoint) {

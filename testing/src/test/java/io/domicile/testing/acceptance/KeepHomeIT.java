@@ -37,7 +37,8 @@ class KeepHomeIT {
             BlockingClient client = connection.asBlocking();
             addSender(
                     "import",
-                    _ -> CLUSTER.runCommand("import", importFile.toString()).requireSuccess());
+                    _ -> CLUSTER.runCommand("import", "--overwrite", importFile.toString())
+                            .requireSuccess());
             addCommand("export");
             String transaction = "{\"operations\": [{\"op\": \"get\", \"key\": \"key\"}]}";
             addCommand("get", "key", "--keep-home");

@@ -1,0 +1,31 @@
+# Repeating an import
+
+## Problem
+
+The manual tells operators to repeat an interrupted `import`. The repeat wrote every line again, so it [undid the payments](bugs/repeated-import-overwrites-admitted-retry.md) that finished customers had accepted.
+A fix must also cover a record that was deleted since, an input from a pipe, a customer whose lines are scattered, and nodes of 0.5.0.
+
+## Options
+
+None of the rejected ones was built.
+
+| Option | Result |
+|---|---|
+| Write only missing records | Keeps every put, at any feature level. It creates a deleted record again, such as a spent voucher. It is the base of the design. |
+| Store a hash of the file with the customer's last line | A stream has neither a hash nor a known last line until it ends. A large customer that is served while half written has no mark. |
+| Store the last line number and the input's checksum there | A customer's batches would have to run in order, and the repeat cannot verify a line that it has not reached. |
+| Write only customers whose last write was an import's | A re-home, an expiry and a stored key raise the version too, and nothing could be added to a customer in use. |
+| An idempotency key per batch | Works on 0.5.0, but lasts 24 hours, appears in exports, and is refused while the customer awaits its keys. |
+| A receipt per batch | Built. |
+
+## Design
+
+- A receipt is an expiring system record in the batch's own transaction. Its key is a keyed hash of the records and their line numbers. Without the numbers, the third of the lines `k=1`, `k=2`, `k=1` would be skipped.
+- So batches must be equal in every run, and the size of a window cannot follow the heap. The number of windows in flight does.
+- A run may replace the versions that it has written, or found in receipts, so the last line for a key still wins. It keeps them in memory; an evicted one causes a rejected line, never a wrong value.
+- A receipt says whether its batch omitted a rejected line. Otherwise the repeat of a run that died before its report would exit with 0.
+- Below level 3, a missing record proves nothing. So the run creates records only in customers whose version was 0 when it first met them.
+
+## Limits
+
+Receipts are not in backups or exports. After a seed, a `customer restore` or 30 days, or with an edited input, a repeat still replaces no value, but creates deleted records again.

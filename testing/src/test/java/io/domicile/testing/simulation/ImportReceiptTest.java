@@ -1,0 +1,61 @@
+package io.domicile.testing.simulation;
+
+import static io.domicile.testing.simulation.FaultScript.EU;
+import static io.domicile.testing.simulation.FaultScript.US;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.domicile.protocol.wire.ImportBatch;
+import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.Request;
+import io.domicile.protocol.wire.Response;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The receipt of an imported batch stays with its customer. */
+class ImportReceiptTest {
+    private static final ImportBatch BATCH =
+            ImportBatch.newBuilder().setBatchId(7).build();
+
+    @Test
+    void refusesRepeatAfterPowerFailureAndMove() {
+        FaultScript.run(script -> {
+            long version = script.call(EU, createWrite(script, 1, BATCH))
+                    .getTransaction()
+                    .getVersion();
+            script.write(EU, "key", "changed");
+            IntStream.range(0, 3).forEach(region -> script.getNode(EU, region).crash(/* losesPower= */ true));
+            script.waitUntilSettled();
+            script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+
+            Response repeat = script.call(US, createWrite(script, 2, BATCH));
+
+            assertThat(repeat.getFailure().getImportReceipt().getVersion())
+                    .isPositive()
+                    .isEqualTo(version);
+            assertThat(script.read(US, "key")).isEqualTo("changed");
+        });
+    }
+
+    @Test
+    void overwriteIgnoresOnlyReceiptOfAnotherOverwriteId() {
+        FaultScript.run(script -> {
+            ImportBatch overwrite = BATCH.toBuilder().setOverwriteId(5).build();
+            assertThat(script.call(EU, createWrite(script, 1, BATCH))).matches(Response::hasTransaction);
+
+            assertThat(script.call(EU, createWrite(script, 1, overwrite))).matches(Response::hasTransaction);
+
+            assertThat(script.call(EU, createWrite(script, 1, overwrite))
+                            .getFailure()
+                            .getImportReceipt()
+                            .getBatch())
+                    .isEqualTo(overwrite);
+        });
+    }
+
+    private static Request createWrite(FaultScript script, long runId, ImportBatch batch) {
+        return script.createPut("key", "imported").toBuilder()
+                .setImportRunId(runId)
+                .setImportBatch(batch)
+                .build();
+    }
+}
