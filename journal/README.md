@@ -74,7 +74,9 @@ Each page records one design decision: the problem, the options with their numbe
 - [Listing customers](listing.md)
 - [Expiry of records and of idle journals](expiry.md)
 - [Exporting one version of a customer](consistent-export.md)
+- [Exporting one state of many customers](export-cut.md)
 - [Import speed](import.md)
+- [Repeating an import](import-receipts.md)
 - [Roles `reader` and `operator`](roles.md)
 - [The web console: nine regions on one page](web-console.md)
 - [Client packaging](client-packaging.md)

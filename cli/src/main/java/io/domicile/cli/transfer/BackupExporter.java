@@ -106,9 +106,26 @@ public final class BackupExporter {
             throw new CommandException(
                     problem.code(), Console.escapeControlCharacters(customerId) + ": " + problem.detail(), e);
         }
-        Placement placement = found.getValue().summary().getHeader().getPlacement();
-        String home = router.getTopology()
-                .findJurisdiction(found.getKey())
+        return writeCustomer(
+                        router.getClient(found.getKey()),
+                        customerId,
+                        found.getValue(),
+                        MutationSorter.selectSpillDirectory(outputFile),
+                        output)
+                .getRecordCount();
+    }
+
+    /** Reads all records of {@code state} before it writes any. {@code client} is that of the state's jurisdiction. */
+    static CustomerWriter writeCustomer(
+            DomicileClient client,
+            String customerId,
+            BackupReader.State state,
+            Path spillDirectory,
+            OutputStream output)
+            throws IOException {
+        Placement placement = state.summary().getHeader().getPlacement();
+        String home = client.getTopology()
+                .findJurisdiction(client.getJurisdiction())
                 .orElseThrow()
                 .regions()
                 .get(placement.getHome())
@@ -116,20 +133,19 @@ public final class BackupExporter {
         CustomerWriter writer = new CustomerWriter(
                 output,
                 customerId,
-                router.getClient(found.getKey()).computeDigest(customerId),
+                client.computeDigest(customerId),
                 new CustomerWriter.Home(home, placement.getPinned()));
-        try (MutationSorter buffer = new MutationSorter(
-                MutationSorter.selectSpillDirectory(outputFile), MutationSorter.DEFAULT_BUFFER_BYTES)) {
-            for (Iterator<StoredRecord> records = found.getValue().records(); records.hasNext(); ) {
+        try (MutationSorter buffer = new MutationSorter(spillDirectory, MutationSorter.DEFAULT_BUFFER_BYTES)) {
+            for (Iterator<StoredRecord> records = state.records(); records.hasNext(); ) {
                 buffer.addMutation(records.next());
             }
             writer.writeCustomer(buffer::visitRecords);
         }
-        return writer.getRecordCount();
+        return writer;
     }
 
     /** Like {@code export}, it omits the idempotency keys while a rollback to release 0.4.0 is possible. */
-    private static BackupReader.State readState(BackupReader reader, DomicileClient client, String customerId) {
+    static BackupReader.State readState(BackupReader reader, DomicileClient client, String customerId) {
         return RecordLine.supportsIdempotencyKeys(client)
                 ? reader.readAllRecords(client, customerId)
                 : reader.readCustomer(client, customerId);

@@ -95,6 +95,11 @@ class BackupReader implements AutoCloseable {
         return readState(client, customerId, /* includesSystemRecords= */ true);
     }
 
+    /** Selects the time of all later reads in the jurisdiction of {@code client}, which its first read would do otherwise. */
+    void fixTime(DomicileClient client) {
+        agentsByJurisdiction.computeIfAbsent(client.getJurisdiction(), _ -> connectAgent(client));
+    }
+
     /** Returns the audit of a restore of the customers with {@code digests}, in the jurisdiction of {@code client}. */
     RestoreAudit createAudit(DomicileClient client, Set<Digest> digests) {
         Agent agent = agentsByJurisdiction.computeIfAbsent(client.getJurisdiction(), _ -> connectAgent(client));

@@ -36,11 +36,15 @@ import picocli.CommandLine.Parameters;
         description = "Write customers' records as JSON Lines, in the format of 'import'.",
         footer = {
             "",
-            "It writes one version of each customer, also of one who is being written. A large customer needs a"
+            "It writes one state of all customers, with whole transactions. A customer who is written meanwhile is read"
+                    + " from the backup, which needs role admin, or else is rejected. A large customer needs a"
                     + " temporary file beside --file, or else in TMPDIR."
         })
 public final class ExportCommand implements Callable<Integer> {
     private static final int BUFFER_BYTES = 1 << 20;
+
+    /** The customer ids may take this fraction of the heap. */
+    private static final int ID_HEAP_DIVISOR = 8;
 
     private final Console console;
 
@@ -65,7 +69,8 @@ public final class ExportCommand implements Callable<Integer> {
     @Option(
             names = "--checkpoint",
             paramLabel = "FILE",
-            description = "With --file: save progress in this file, and resume from it if it exists.")
+            description =
+                    "With --file: save progress in this file, and resume from it if it exists. Resuming needs --separate-states.")
     private @Nullable Path checkpointFile;
 
     @Option(
@@ -78,6 +83,12 @@ public final class ExportCommand implements Callable<Integer> {
             description =
                     "Export the records that are quarantined as duplicate_id in the jurisdiction of --region, instead of the customers.")
     private boolean readsDuplicates;
+
+    @Option(
+            names = "--separate-states",
+            description =
+                    "Read each customer at another time. The output can have half of a transaction across customers.")
+    private boolean acceptsSeparateStates;
 
     @Mixin
     private ConnectionOptions connection;
@@ -98,24 +109,36 @@ public final class ExportCommand implements Callable<Integer> {
         requireArgument(checkpointFile == null || outputFile != null, "--checkpoint needs --file");
         requireArgument(
                 !readsDuplicates || !exportsAll, "--duplicate needs customer ids, because --all lists only residents");
+        byte[] idLines = acceptsSeparateStates ? null : readIdLines();
         try (ExportFile file = outputFile == null ? null : new ExportFile(outputFile, checkpointFile);
                 FileChannel _ = FileLocks.lockCheckpoint(checkpointFile);
-                InputStream stream = openCustomerIds();
+                InputStream stream = idLines == null ? openCustomerIds() : new ByteArrayInputStream(idLines);
                 Router router = connection.connectForContents(
                         exportsAll ? Role.FEED : Role.APP, TransferProgress::configureClient);
+                ExportCut cut = new ExportCut(
+                        console, () -> connection.connectForContents(Role.ADMIN, TransferProgress::configureClient));
                 ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             LineReader input = new LineReader(stream, CustomerIdFile.MAX_LINE_BYTES);
             TransferProgress progress =
                     new TransferProgress(console, "exported", checkpointFile, router, exportsAll ? null : input);
-            Iterator<InputCustomer> customers = exportsAll
-                    ? new ResidentIterator(router, router.listJurisdictionsForContents(), progress)
-                    : InputCustomer.iterateLines(input);
+            Iterator<InputCustomer> customers = iterateCustomers(router, input, progress);
             Checksum checksum = new CRC32C();
             if (file != null) {
                 file.verifySavedBytes(progress.getCheckpoint(), checksum);
                 progress.requireUnfinishedCheckpoint();
+                requireArgument(
+                        acceptsSeparateStates || progress.getCheckpoint().lineCount() == 0 || !customers.hasNext(),
+                        "the remaining customers would have later states than the exported ones; resume with --separate-states, which"
+                                + " accepts halves of transactions across customers, or delete the checkpoint and the partial file");
                 progress.startRun(file.getPath());
                 file.openFile();
+            }
+            boolean needsCut =
+                    idLines != null && progress.getCheckpoint().lineCount() == 0 && hasSeveralCustomers(idLines);
+            if (idLines != null && needsCut) {
+                new VersionPass(router, executor, selectRecords(), progress)
+                        .readVersions(iterateCustomers(router, createReader(idLines), progress), cut);
+                cut.fixCut(router.getTopology());
             }
             try (CheckedOutputStream output = new CheckedOutputStream(
                     new BufferedOutputStream(file != null ? file : console.getOutput(), BUFFER_BYTES), checksum)) {
@@ -125,7 +148,8 @@ public final class ExportCommand implements Callable<Integer> {
                                 output,
                                 progress,
                                 MutationSorter.selectSpillDirectory(outputFile),
-                                selectRecords())
+                                selectRecords(),
+                                needsCut ? cut : null)
                         .exportCustomers(customers);
                 if (file != null) {
                     file.publishFile();
@@ -140,6 +164,34 @@ public final class ExportCommand implements Callable<Integer> {
             progress.requireNoRejection();
         }
         return ExitCode.OK;
+    }
+
+    private Iterator<InputCustomer> iterateCustomers(Router router, LineReader input, TransferProgress progress) {
+        return exportsAll
+                ? new ResidentIterator(router, router.listJurisdictionsForContents(), progress)
+                : InputCustomer.iterateLines(input);
+    }
+
+    /** A cut takes two passes, and a pipe can be read only once. */
+    private byte[] readIdLines() throws IOException {
+        try (InputStream stream = openCustomerIds()) {
+            byte[] lines =
+                    stream.readNBytes(Math.clamp(Runtime.getRuntime().maxMemory() / ID_HEAP_DIVISOR, 0, 1 << 30));
+            if (stream.read() >= 0) {
+                throw ExportCut.createMemoryFailure();
+            }
+            return lines;
+        }
+    }
+
+    /** Duplicates belong to no common history. */
+    private boolean hasSeveralCustomers(byte[] idLines) throws IOException {
+        LineReader input = createReader(idLines);
+        return exportsAll || (!readsDuplicates && input.readLine() != null && input.readLine() != null);
+    }
+
+    private static LineReader createReader(byte[] idLines) {
+        return new LineReader(new ByteArrayInputStream(idLines), CustomerIdFile.MAX_LINE_BYTES);
     }
 
     private Exporter.Selection selectRecords() {

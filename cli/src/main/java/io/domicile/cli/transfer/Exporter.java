@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -50,6 +51,10 @@ final class Exporter {
     private final TransferProgress progress;
     private final Selection selection;
     private final Path spillDirectory;
+
+    /** Null if each customer may have a state of another time. */
+    private final @Nullable ExportCut cut;
+
     private long windowRecordCount;
     private long windowByteCount;
 
@@ -57,7 +62,20 @@ final class Exporter {
     enum Selection {
         SERVED,
         SERVED_OR_QUARANTINED,
-        DUPLICATE
+        DUPLICATE;
+
+        ExportPage readPage(BlockingClient client, String customerId, ByteString cursor, RequestOptions options) {
+            return OperatorCalls.readExportPage(
+                    client,
+                    customerId,
+                    Scan.newBuilder()
+                            .setExportCursor(cursor)
+                            .setAllowsGap(this == SERVED_OR_QUARANTINED)
+                            .setReadsDuplicate(this == DUPLICATE)
+                            .setIncludesIdempotencyKeys(true)
+                            .build(),
+                    options);
+        }
     }
 
     private sealed interface FirstPage {}
@@ -66,6 +84,9 @@ final class Exporter {
     private record EncodedCustomer(ByteString lines, long recordCount) implements FirstPage {}
 
     private record UnfinishedExport(String customerId, String jurisdiction, ExportPage page) implements FirstPage {}
+
+    /** A customer whose version on the nodes is not that of the cut. */
+    private record ChangedCustomer(String customerId, String jurisdiction) implements FirstPage {}
 
     private record PendingCustomer(InputCustomer input, CompletableFuture<FirstPage> firstPage) {}
 
@@ -76,7 +97,9 @@ final class Exporter {
             CheckedOutputStream output,
             TransferProgress progress,
             Path spillDirectory,
-            Selection selection) {
+            Selection selection,
+            @Nullable ExportCut cut) {
+        this.cut = cut;
         this.router = router;
         this.executor = executor;
         this.output = output;
@@ -107,17 +130,10 @@ final class Exporter {
             window.add(new PendingCustomer(
                     input,
                     CompletableFuture.completedFuture(input)
-                            .thenApply(this::selectJurisdiction)
+                            .thenApply(each -> each.selectJurisdiction(router))
                             .thenApplyAsync(customerId -> prefetchCustomer(input, customerId), executor)));
         }
         return window;
-    }
-
-    /** Offers the customer's issuer to the router, and returns the customer id. */
-    private String selectJurisdiction(InputCustomer input) {
-        String customerId = input.idSupplier().get();
-        router.selectJurisdiction(Router.getIssuer(customerId));
-        return customerId;
     }
 
     private void finishWindow(List<PendingCustomer> window) throws IOException {
@@ -163,6 +179,7 @@ final class Exporter {
                     countOutput(encoded.recordCount(), encoded.lines().size());
                 }
                 case UnfinishedExport export -> finishExport(export);
+                case ChangedCustomer changed -> writeFromBackup(changed.customerId(), changed.jurisdiction());
             }
         } catch (CompletionException | DomicileException | CommandException e) {
             // All requests precede the customer's first line, so the output has no part of it.
@@ -196,11 +213,17 @@ final class Exporter {
 
     /** Fails with {@code too_large} unless one small page has all records. */
     private FirstPage prefetchCustomer(InputCustomer input, String customerId) {
-        return encodeCustomer(readFirstPage(input, customerId, PREFETCH_OPTIONS));
+        return convertFirstPage(readFirstPage(input, customerId, PREFETCH_OPTIONS));
     }
 
     private FirstPage startExport(InputCustomer input) {
-        UnfinishedExport export = readFirstPage(input, input.idSupplier().get(), RequestOptions.DEFAULT);
+        return convertFirstPage(readFirstPage(input, input.idSupplier().get(), RequestOptions.DEFAULT));
+    }
+
+    private FirstPage convertFirstPage(UnfinishedExport export) {
+        if (!isAtCut(export, export.page().getVersion())) {
+            return new ChangedCustomer(export.customerId(), export.jurisdiction());
+        }
         return export.page().getCursor().isEmpty() ? encodeCustomer(export) : export;
     }
 
@@ -211,20 +234,25 @@ final class Exporter {
                 client -> new UnfinishedExport(
                         customerId,
                         client.getJurisdiction(),
-                        readExportPage(client.asBlocking(), customerId, ByteString.EMPTY, options)));
+                        selection.readPage(client.asBlocking(), customerId, ByteString.EMPTY, options)));
     }
 
     private void finishExport(UnfinishedExport export) throws IOException {
         String customerId = export.customerId();
         try (MutationSorter sorter = new MutationSorter(spillDirectory, MutationSorter.DEFAULT_BUFFER_BYTES)) {
-            ExportPages.readPages(
+            long version = ExportPages.readPages(
                     export.page(),
                     cursor -> {
                         progress.reportProgress(windowRecordCount);
                         return sendRequest(
-                                export, client -> readExportPage(client, customerId, cursor, RequestOptions.DEFAULT));
+                                export,
+                                client -> selection.readPage(client, customerId, cursor, RequestOptions.DEFAULT));
                     },
                     sorter);
+            if (!isAtCut(export, version)) {
+                writeFromBackup(customerId, export.jurisdiction());
+                return;
+            }
             CustomerWriter writer = createWriter(export, output);
             writer.writeCustomer(consumer -> sorter.visitRecords(record -> {
                 consumer.acceptRecord(record);
@@ -254,18 +282,19 @@ final class Exporter {
                 export.jurisdiction(), export.customerId(), client -> request.apply(client.asBlocking())));
     }
 
-    private ExportPage readExportPage(
-            BlockingClient client, String customerId, ByteString cursor, RequestOptions options) {
-        return OperatorCalls.readExportPage(
-                client,
-                customerId,
-                Scan.newBuilder()
-                        .setExportCursor(cursor)
-                        .setAllowsGap(selection == Selection.SERVED_OR_QUARANTINED)
-                        .setReadsDuplicate(selection == Selection.DUPLICATE)
-                        .setIncludesIdempotencyKeys(true)
-                        .build(),
-                options);
+    private boolean isAtCut(UnfinishedExport export, long version) {
+        return cut == null
+                || cut.hasVersion(
+                        router.getClient(export.jurisdiction())
+                                .computeDigest(export.customerId())
+                                .low(),
+                        version);
+    }
+
+    private void writeFromBackup(String customerId, String jurisdiction) throws IOException {
+        CustomerWriter writer =
+                Objects.requireNonNull(cut).writeFromBackup(jurisdiction, customerId, spillDirectory, output);
+        countOutput(writer.getRecordCount(), writer.getByteCount());
     }
 
     private CustomerWriter createWriter(UnfinishedExport export, OutputStream target) {

@@ -93,7 +93,8 @@ final class ResidentIterator implements Iterator<InputCustomer> {
                         jurisdiction,
                         query.cursor(),
                         entry.digest().toString());
-                customers.add(new InputCustomer(++customerCount, 0, position, () -> getCustomerId(entry)));
+                customers.add(
+                        new InputCustomer(++customerCount, 0, position, entry.version(), () -> getCustomerId(entry)));
             }
         }
         query = page.nextQuery().orElse(FIRST_QUERY);

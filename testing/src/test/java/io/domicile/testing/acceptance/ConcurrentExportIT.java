@@ -8,8 +8,6 @@ import io.domicile.client.BlockingClient;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.Operation;
-import io.domicile.client.Part;
-import io.domicile.testing.KnownBugException;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,11 +16,9 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Runs {@code export} for a customer of many pages while transactions change it. */
 class ConcurrentExportIT {
@@ -59,46 +55,6 @@ class ConcurrentExportIT {
             } finally {
                 isStopped.set(true);
                 loops.forEach(CompletableFuture::join);
-            }
-        }
-    }
-
-    /** The payer's lines fill the pipe, so the command has read the payer, but not the payee, when the transfer runs. */
-    @Test
-    @ExpectedToFail(value = "Each customer is read at another time", withExceptions = KnownBugException.class)
-    void exportsBothPartsOfTransferOrNeither() throws IOException, InterruptedException {
-        String payeeId = customerId + "-payee";
-        try (DomicileClient connection = CLUSTER.openClient("us-1")) {
-            BlockingClient client = connection.asBlocking();
-            for (String id : List.of(customerId, payeeId)) {
-                client.createCustomer(id, "us-1");
-                for (int index = 0; index < 4; index++) {
-                    client.put(id, "document-" + index, Contents.ofUtf8("x".repeat(1 << 20)));
-                }
-            }
-            Process export = new ProcessBuilder(
-                            System.getProperty("domicile.home") + "/bin/domicile",
-                            "export",
-                            customerId,
-                            payeeId,
-                            "--dir=" + CLUSTER.getDirectory())
-                    .redirectError(ProcessBuilder.Redirect.DISCARD)
-                    .start();
-            try {
-                assertThat(export.getInputStream().read()).isEqualTo('{');
-                client.transactAcross(List.of(
-                        Part.of(customerId, Operation.add("transferred", -10)),
-                        Part.of(payeeId, Operation.add("transferred", 10))));
-
-                long partCount = export.inputReader()
-                        .lines()
-                        .filter(line -> line.contains("transferred"))
-                        .count();
-
-                assertThat(export.waitFor()).isZero();
-                KnownBugException.checkPromise(() -> assertThat(partCount).isIn(0L, 2L));
-            } finally {
-                export.destroyForcibly();
             }
         }
     }

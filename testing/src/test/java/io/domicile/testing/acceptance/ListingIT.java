@@ -154,7 +154,11 @@ class ListingIT {
         assertThat(CLUSTER.runCommand("export", "br:1", arguments[3], arguments[4])
                         .stderr())
                 .contains("another cluster or input");
-        assertThat(CLUSTER.runCommand(arguments).requireSuccess().stderr())
+        assertThat(CLUSTER.runCommand(arguments).stderr()).contains("resume with --separate-states");
+        assertThat(CLUSTER.runCommand(
+                                "export", "--all", "--region=br-2", arguments[3], arguments[4], "--separate-states")
+                        .requireSuccess()
+                        .stderr())
                 .contains("resuming after customer " + exportedCount);
 
         try (MappingIterator<JsonNode> lines =
