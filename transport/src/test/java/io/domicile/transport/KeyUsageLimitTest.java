@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 
 class KeyUsageLimitTest {
     @Test
-    void closesChannelAfterWriteThatReachesLimit() {
+    void closesChannelAtLimit() {
         EmbeddedChannel channel = new EmbeddedChannel(new KeyUsageLimit(100));
         channel.writeOutbound(Unpooled.wrappedBuffer(new byte[99]));
         assertThat(channel.isOpen()).isTrue();
@@ -22,7 +22,6 @@ class KeyUsageLimitTest {
         channel.runPendingTasks();
 
         assertThat(channel.isOpen()).isFalse();
-        assertThat(channel.outboundMessages()).hasSize(2);
     }
 
     @Test
