@@ -27,7 +27,7 @@ class ImportReceiptTest {
             script.waitUntilSettled();
             script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
 
-            Response repeat = script.call(US, createWrite(script, 2, BATCH));
+            Response repeat = sendRepeat(script, US, createWrite(script, 2, BATCH));
 
             assertThat(repeat.getFailure().getImportReceipt().getVersion())
                     .isPositive()
@@ -44,12 +44,17 @@ class ImportReceiptTest {
 
             assertThat(script.call(EU, createWrite(script, 1, overwrite))).matches(Response::hasTransaction);
 
-            assertThat(script.call(EU, createWrite(script, 1, overwrite))
+            assertThat(sendRepeat(script, EU, createWrite(script, 1, overwrite))
                             .getFailure()
                             .getImportReceipt()
                             .getBatch())
                     .isEqualTo(overwrite);
         });
+    }
+
+    /** The model of the history has no receipts, so it could not explain the refusal. */
+    private static Response sendRepeat(FaultScript script, int jurisdiction, Request request) {
+        return script.await(script.startUnrecordedCall(jurisdiction, request));
     }
 
     private static Request createWrite(FaultScript script, long runId, ImportBatch batch) {
