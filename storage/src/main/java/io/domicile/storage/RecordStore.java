@@ -118,6 +118,9 @@ public interface RecordStore extends AutoCloseable {
     /** Returns false if loads are pending, and no load has finished since the previous call. */
     boolean pollLoadProgress();
 
+    /** Until the next call, makes a read of records throw {@link NotLoadedException} instead of waiting for the device. */
+    void setNonBlocking(boolean isNonBlocking);
+
     /** Returns false while {@link #loadRecords} would return {@code READY} without a trial. */
     boolean isCold();
 

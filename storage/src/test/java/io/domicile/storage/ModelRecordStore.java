@@ -140,6 +140,9 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
+    public void setNonBlocking(boolean isNonBlocking) {}
+
+    @Override
     public boolean isCold() {
         return false;
     }

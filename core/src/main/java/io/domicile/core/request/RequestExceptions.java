@@ -5,6 +5,7 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.StackTraces;
 import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.NotLoadedException;
 import java.io.UncheckedIOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -26,7 +27,7 @@ final class RequestExceptions {
         this.responses = responses;
     }
 
-    /** Logs and counts {@code exception}. Throws it instead if it is damage, an I/O error or a failed invariant. */
+    /** Logs and counts {@code exception}. Throws it instead if it is damage, a miss of the page cache, an I/O error or a failed invariant. */
     void containException(RuntimeException exception) {
         if (exception instanceof DamagedCustomerException
                 || exception instanceof UncheckedIOException
@@ -34,6 +35,9 @@ final class RequestExceptions {
             throw exception;
         }
         responses.discardResponse();
+        if (exception instanceof NotLoadedException) {
+            throw exception;
+        }
         counters.count(Counter.REQUEST_EXCEPTIONS);
         long count = counters.getCount(Counter.REQUEST_EXCEPTIONS);
         // Clients repeat the request, so only the counts that are powers of two are logged.

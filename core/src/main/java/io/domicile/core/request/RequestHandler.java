@@ -376,6 +376,13 @@ public final class RequestHandler {
         }
 
         @Override
+        protected boolean isRestartable() {
+            return request.hasTransaction()
+                    ? !request.hasPart()
+                    : request.hasScan() && !request.getScan().isExport();
+        }
+
+        @Override
         protected boolean takesLock() {
             return request.getPart().hasPrepare();
         }

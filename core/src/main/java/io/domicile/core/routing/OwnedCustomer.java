@@ -429,7 +429,7 @@ public final class OwnedCustomer implements ExpiryContext {
 
     /** Completes once the state that {@link #getLatestRecord} showed is committed. */
     public void awaitPending(Completion completion) {
-        hasEffect = true;
+        beginEffect();
         Proposals.Proposal pending = findLastProposal();
         if (pending == null) {
             completion.complete(true);
@@ -501,10 +501,16 @@ public final class OwnedCustomer implements ExpiryContext {
             throw new IllegalArgumentException(
                     "the store cannot hold a change of " + encodedChange.getLength() + " bytes");
         }
-        hasEffect = true;
+        beginEffect();
         getProposals().add(leader.propose(entry), change, completion);
         entry.clear();
         hasNoProposal = false;
+    }
+
+    /** From here on, a read must not end the execution. */
+    private void beginEffect() {
+        hasEffect = true;
+        customers.getStore().setNonBlocking(false);
     }
 
     private long readLastCommitTime() {

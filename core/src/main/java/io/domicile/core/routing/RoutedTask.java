@@ -76,6 +76,11 @@ public abstract class RoutedTask {
         return false;
     }
 
+    /** Returns whether {@link #execute} changes nothing before {@link OwnedCustomer#hasEffect}, so that any read may end it. */
+    protected boolean isRestartable() {
+        return false;
+    }
+
     /** Returns whether the task prepares a part of a transaction across customers. */
     protected boolean takesLock() {
         return false;

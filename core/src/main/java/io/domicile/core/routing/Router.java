@@ -21,6 +21,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.NotLoadedException;
 import io.domicile.storage.RecordStore;
 import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
@@ -141,10 +142,44 @@ public final class Router {
             deferTask(task, group);
         } else if (isTurnOver()) {
             deferStep(task);
-        } else if (!isLoaded(task)) {
+        } else if (task.isRestartable() && task.recordLoad.mayRunWithoutTrial(clock)) {
+            runWithoutBlocking(task, leader);
+        } else {
+            loadAndRun(task, leader);
+        }
+    }
+
+    /** Evaluates the task once unless it misses the page cache, and never lets a slow device stall the loop. */
+    private void runWithoutBlocking(RoutedTask task, Leader leader) {
+        RecordStore store = customers.getStore();
+        boolean isDone;
+        store.setNonBlocking(true);
+        try {
+            isDone = tryExecute(task, leader);
+        } catch (NotLoadedException _) {
+            store.setNonBlocking(false);
+            counters.count(Counter.REQUESTS_AWAITING_LOAD);
+            task.customer.readState(task.digestHigh, task.digestLow, task.customer.getPartition(), customers);
+            loadAndRun(task, leader);
+            return;
+        } finally {
+            store.setNonBlocking(false);
+        }
+        finishRun(task, leader, isDone);
+    }
+
+    private void loadAndRun(RoutedTask task, Leader leader) {
+        if (isLoaded(task)) {
+            finishRun(task, leader, tryExecute(task, leader));
+        } else {
             deferTask(task, task);
-        } else if (tryExecute(task, leader)) {
-            partition.countRequest();
+        }
+    }
+
+    private void finishRun(RoutedTask task, Leader leader, boolean isDone) {
+        OwnedCustomer customer = task.customer;
+        if (isDone) {
+            customer.getPartition().countRequest();
         } else if (customer.needsQuorum()) {
             awaitQuorum(task, leader);
         } else if (customer.takeStepRequest()) {

@@ -44,6 +44,11 @@ public final class RecordLoad {
         return status == LoadStatus.READY;
     }
 
+    /** Returns whether the task may run with non-blocking reads, in place of a trial. */
+    public boolean mayRunWithoutTrial(LocalClock clock) {
+        return !loading && !isExhausted(clock);
+    }
+
     /** Counts the rounds of all later calls together. A task that waits for a lock misses each release that finds it loading. */
     public void keepRoundCount() {
         resetsRoundCount = false;

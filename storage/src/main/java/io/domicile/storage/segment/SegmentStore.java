@@ -295,6 +295,11 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
+    public void setNonBlocking(boolean isNonBlocking) {
+        reader.setNonBlocking(isNonBlocking);
+    }
+
+    @Override
     public boolean isCold() {
         return reader.isCold();
     }

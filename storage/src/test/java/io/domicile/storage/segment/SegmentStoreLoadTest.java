@@ -5,9 +5,11 @@ import static io.domicile.storage.segment.TestRecords.createHeader;
 import static io.domicile.storage.segment.TestRecords.createRecord;
 import static io.domicile.storage.segment.TestRecords.readRecords;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.storage.NotLoadedException;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.LoadStatus;
 import java.util.List;
@@ -75,6 +77,31 @@ class SegmentStoreLoadTest {
     void pendingChangesNeedNoLoad() {
         store.apply(DIGEST, createHeader(2, 0), true, RECORDS);
         assertThat(repeatTrials(200)).containsOnly(LoadStatus.READY);
+    }
+
+    @Test
+    void nonBlockingReadOfWarmStoreThrowsAtMissAndNextLoadCoversIt() {
+        while (store.isCold()) {
+            store.loadRecords(() -> {}, () -> {});
+        }
+        assertThatThrownBy(() -> IntStream.range(0, 200).forEach(_ -> readWithoutBlocking()))
+                .isInstanceOf(NotLoadedException.class);
+
+        assertThat(store.loadRecords(() -> {}, loadedCount::incrementAndGet)).isEqualTo(LoadStatus.LOADING);
+        assertThat(store.loadRecords(() -> {}, loadedCount::incrementAndGet)).isEqualTo(LoadStatus.READY);
+        simulation.scheduler.runUntilIdle();
+        assertThat(loadedCount).hasValue(1);
+        assertThat(readRecords(store, DIGEST)).isEqualTo(RECORDS);
+    }
+
+    /** Unlike a trial, it never reports a record as missing. */
+    private void readWithoutBlocking() {
+        store.setNonBlocking(true);
+        try {
+            assertThat(readRecords(store, DIGEST)).isEqualTo(RECORDS);
+        } finally {
+            store.setNonBlocking(false);
+        }
     }
 
     private List<LoadStatus> repeatTrials(int trialCount) {

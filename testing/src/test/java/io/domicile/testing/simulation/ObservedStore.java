@@ -185,6 +185,11 @@ record ObservedStore(
     }
 
     @Override
+    public void setNonBlocking(boolean isNonBlocking) {
+        delegate.setNonBlocking(isNonBlocking);
+    }
+
+    @Override
     public boolean isCold() {
         return delegate.isCold();
     }

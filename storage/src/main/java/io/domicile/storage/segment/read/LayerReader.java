@@ -66,7 +66,7 @@ final class LayerReader {
         }
         List<Extent> extents = new ArrayList<>(customer.extents.length);
         for (long address : customer.extents) {
-            Extent extent = extentReader.getSource().isCold()
+            Extent extent = extentReader.getSource().expectsTrials()
                     ? extentReader.findCachedExtent(address)
                     : extentReader.getExtent(address);
             if (extent == null) {

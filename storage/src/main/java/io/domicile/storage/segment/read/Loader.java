@@ -42,7 +42,10 @@ public final class Loader implements AutoCloseable {
     private final ExtentSource source;
     private final List<WorkQueue> queues = new ArrayList<>();
     private final int[] pendingCounts = new int[QUEUE_COUNT];
+
+    /** Those of the running trial, and of the non-blocking read that preceded it. */
     private final Set<Range> missedRanges = new LinkedHashSet<>();
+
     private int pendingBatchCount;
     private boolean hasFinishedBatch;
 
@@ -58,7 +61,15 @@ public final class Loader implements AutoCloseable {
         if (!source.isCold()) {
             return LoadStatus.READY;
         }
-        missedRanges.clear();
+        try {
+            runTrial(reads);
+            return missedRanges.isEmpty() ? LoadStatus.READY : startLoad(onLoaded);
+        } finally {
+            missedRanges.clear();
+        }
+    }
+
+    private void runTrial(Runnable reads) {
         source.setInTrial(true);
         try {
             reads.run();
@@ -67,9 +78,9 @@ public final class Loader implements AutoCloseable {
         } finally {
             source.setInTrial(false);
         }
-        if (missedRanges.isEmpty()) {
-            return LoadStatus.READY;
-        }
+    }
+
+    private LoadStatus startLoad(Runnable onLoaded) {
         if (Arrays.stream(pendingCounts).sum() >= MAX_PENDING_RANGES) {
             return LoadStatus.OVERLOADED;
         }

@@ -8,6 +8,7 @@ import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
+import io.domicile.storage.NotLoadedException;
 import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.RecordStore.ScanStatus;
@@ -96,6 +97,10 @@ public final class RecordReader implements AutoCloseable {
 
     public long getLargeBlockByteCount() {
         return extentReader.getLargeBlockByteCount();
+    }
+
+    public void setNonBlocking(boolean isNonBlocking) {
+        extentReader.getSource().setNonBlocking(isNonBlocking);
     }
 
     public boolean isCold() {
@@ -399,6 +404,9 @@ public final class RecordReader implements AutoCloseable {
             return read.getAsBoolean();
         } catch (MissException miss) {
             loader.addMiss(customer, miss, scans);
+            if (extentReader.getSource().isNonBlocking()) {
+                throw new NotLoadedException();
+            }
             return false;
         } catch (CorruptDataException e) {
             throw markDamaged(customer, e);

@@ -61,7 +61,7 @@ public final class ExtentReader {
     }
 
     /**
-     * Makes a warm source read each extent of one block again. For a reader that rarely repeats an extent, the copy costs fewer
+     * Reads each extent of one block again, unless the source expects trials. For a reader that rarely repeats an extent, the copy costs fewer
      * misses of the CPU cache than a lookup and an insertion.
      */
     public void bypassCacheForWholeExtents() {
@@ -135,7 +135,7 @@ public final class ExtentReader {
     }
 
     public Extent getExtent(long address) {
-        boolean usesCache = cachesWholeExtents || source.isCold() || !isLoadedWhole(address);
+        boolean usesCache = cachesWholeExtents || source.expectsTrials() || !isLoadedWhole(address);
         Extent extent = usesCache ? cache.findExtent(address) : null;
         if (extent == null) {
             Slice loaded = loadExtent(address);
