@@ -1,6 +1,7 @@
 package io.domicile.core;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.command.ResponseWriter;
 import io.domicile.core.expiry.ExpirySweeper;
 import io.domicile.core.feed.FeedService;
 import io.domicile.core.host.Host;
@@ -40,12 +41,12 @@ import io.domicile.core.replica.Purger;
 import io.domicile.core.replica.ReplicaLifecycle;
 import io.domicile.core.replica.Rewriter;
 import io.domicile.core.replica.TickProposer;
-import io.domicile.core.request.CommandExecutor;
+import io.domicile.core.request.CommandDispatcher;
+import io.domicile.core.request.CommandEvaluators;
 import io.domicile.core.request.ExportSessions;
 import io.domicile.core.request.HotCustomers;
 import io.domicile.core.request.Relay;
 import io.domicile.core.request.RequestHandler;
-import io.domicile.core.request.ResponseWriter;
 import io.domicile.core.residence.ResidencePublisher;
 import io.domicile.core.routing.Router;
 import io.domicile.core.runtime.BackgroundSigner;
@@ -355,7 +356,7 @@ final class ShardComponents {
 
     private RequestHandler createRequestHandler(Router router, RandomGenerator random) {
         ResponseWriter responses = new ResponseWriter(incarnations);
-        CommandExecutor executor = new CommandExecutor(
+        CommandEvaluators evaluators = new CommandEvaluators(
                 localShard,
                 settings,
                 clock,
@@ -377,7 +378,8 @@ final class ShardComponents {
                 partitions,
                 customers,
                 router,
-                executor,
+                new CommandDispatcher(
+                        localShard, settings, clock, counters, store, incarnations, evaluators, responses),
                 responses,
                 relay,
                 new HotCustomers(settings, clock, health, loopScheduler),

@@ -60,22 +60,6 @@ public final class Requests {
                 && request.getStartMove().getDestinationJurisdiction().isEmpty();
     }
 
-    /** An erasure, the status of one, a restore, and the location of a customer need no records. */
-    public static boolean needsIntactRecords(Request request) {
-        return !isErase(request)
-                && !request.hasEraseDuplicate()
-                && !request.hasPrepareRestore()
-                && !request.hasRestoreRecords()
-                && !request.hasGetMove()
-                && !request.hasLocate()
-                && !request.hasProbe();
-    }
-
-    /** Returns whether an erasure may need the request first, so that a customer who is damaged on every replica accepts it. */
-    public static boolean unblocksErasure(Request request) {
-        return request.hasAbortMove() || request.hasListHolds() || request.hasRemoveHold();
-    }
-
     /** Returns whether the request may be sent only after a confirmation of residence. */
     public static boolean needsResidence(Request request) {
         return request.hasTransaction()

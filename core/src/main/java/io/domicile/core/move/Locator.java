@@ -7,7 +7,7 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.state.Customers;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.ReplyTimer;
-import io.domicile.core.transaction.AuditExecutor;
+import io.domicile.core.transaction.AuditEvaluator;
 import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.core.transaction.LinkReader;
 import io.domicile.protocol.Digest;
@@ -37,7 +37,7 @@ import java.util.random.RandomGenerator;
  * Finds a customer who lives abroad, by digest. It asks all other jurisdictions at once, so it needs only the one where
  * the customer resides. Only confirmed leaders answer, and a customer has one home, so the first that has it is right.
  */
-public final class Locator implements AuditExecutor.ForeignLinks {
+public final class Locator implements AuditEvaluator.ForeignLinks {
     private static final long TIMEOUT_MILLIS = 1_400;
 
     private static final class Query {
@@ -214,7 +214,7 @@ public final class Locator implements AuditExecutor.ForeignLinks {
                     && links.hasPart(customer.getDigest(), message.getLocate().getPartialLink())) {
                 // The sender repeats its query until it has a reply.
                 reply.setLinks(LinkPage.getDefaultInstance());
-                customer.propose(AuditExecutor.createMark(customer), committed -> {
+                customer.propose(AuditEvaluator.createMark(customer), committed -> {
                     if (committed) {
                         border.sendReply(message, BorderMessage.newBuilder().setLocateReply(reply));
                     }

@@ -3,13 +3,19 @@ package io.domicile.core.request;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.routing.OwnedCustomer;
+import io.domicile.core.runtime.Counter;
+import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.state.Customers;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.codec.RequestView;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.storage.LogPriority;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Notices a customer whose requests have all come from one other region for a while. A single request from elsewhere
@@ -42,6 +48,8 @@ final class HomeAdvisor {
     private final LocalShard localShard;
     private final ShardSettings settings;
     private final LocalClock clock;
+    private final Counters counters;
+    private final PlacementCommands placements;
     private boolean isFailingBack;
 
     /** By the low half of the digest, so that a lookup reads one array. A collision can only misplace a home. */
@@ -57,7 +65,14 @@ final class HomeAdvisor {
     @SuppressWarnings("UnusedVariable")
     private boolean prefetchSink;
 
-    HomeAdvisor(LocalShard localShard, ShardSettings settings, LocalClock clock) {
+    HomeAdvisor(
+            LocalShard localShard,
+            ShardSettings settings,
+            LocalClock clock,
+            Counters counters,
+            PlacementCommands placements) {
+        this.counters = counters;
+        this.placements = placements;
         this.localShard = localShard;
         this.settings = settings;
         this.clock = clock;
@@ -76,8 +91,31 @@ final class HomeAdvisor {
         }
     }
 
+    /** Counts {@code request}. Returns the change that re-homes the customer if its traffic has moved, or else null. */
+    Change.@Nullable Builder followTraffic(OwnedCustomer customer, RequestView request) {
+        if (!request.hasClientRegion()
+                || request.getKeepHome()
+                || !request.needsResidence()
+                || !Customers.isResident(customer.getPlacement())
+                || customer.hasLostRecords()
+                || !observeRequest(customer, request.getClientRegion())
+                || !customer.getLeader().isServing()
+                || customer.isLockedForWrites()
+                || customer.getLeader().isBlockedByStall()
+                // Nothing waits for this change, so it must not take the log space of erasures.
+                || !customer.admitsContents()
+                || !customer.admitsChange(LogPriority.EXPIRY)) {
+            return null;
+        }
+        counters.count(Counter.HOMES_FOLLOWED);
+        Change.Builder change = customer.createChange();
+        placements.release(
+                customer, request.getClientRegion(), customer.getPlacement().getPinned(), change);
+        return change;
+    }
+
     /** Counts a request, and returns whether the home should now move to {@code clientRegion}. */
-    boolean observeRequest(OwnedCustomer customer, int clientRegion) {
+    private boolean observeRequest(OwnedCustomer customer, int clientRegion) {
         Placement placement = customer.getPlacement();
         Long2ObjectLinkedOpenHashMap<Streak> streaks = getStripe(customer.getDigestLow());
         Streak streak = streaks.remove(customer.getDigestLow());

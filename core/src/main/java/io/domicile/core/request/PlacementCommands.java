@@ -1,6 +1,7 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.command.Evaluation;
 import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.SystemKeys;
@@ -11,7 +12,6 @@ import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
-import io.domicile.core.state.Completion;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.protocol.FeatureSet;
@@ -19,7 +19,6 @@ import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
-import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CreateCustomer;
 import io.domicile.protocol.wire.FailureCode;
@@ -119,17 +118,6 @@ final class PlacementCommands {
         return refusal;
     }
 
-    /** Returns whether {@code view} is a creation whose client waits for {@link #requestKey} before it sends the key. */
-    static boolean withholdsKey(RequestView view) {
-        if (view.getCommandCase() != Request.CommandCase.CREATE_CUSTOMER) {
-            return false;
-        }
-        Request request = view.toMessage();
-        return !request.getIdempotencyKeyDigest().isEmpty()
-                && request.getIdempotencyKey().isEmpty()
-                && request.getExpectedPlacementVersion() == 0;
-    }
-
     /** Returns the refusal that confirms that the customer of a creation is new or resident. */
     static Response.Builder requestKey() {
         Response.Builder refusal =
@@ -162,10 +150,10 @@ final class PlacementCommands {
     }
 
     /**
-     * Before an erasure, a purge or a restore of an unknown id, asks the backup agents for its history. If they have one, it proposes to mark the
+     * Before an erasure, a purge or a restore of an unknown id, asks the backup agents for its history. If they have one, it makes {@code evaluation} mark the
      * customer as lost, and the repeated request takes effect. Returns the retryable refusal, or null if the customer has never existed.
      */
-    Response.@Nullable Builder markIfForgotten(OwnedCustomer customer) {
+    Response.@Nullable Builder markIfForgotten(OwnedCustomer customer, Evaluation evaluation) {
         Placement last = driver.getBackupInbox().pollForgottenPlacement(customer.getDigest());
         if (last != null && last.equals(Placement.getDefaultInstance())) {
             return null;
@@ -180,7 +168,7 @@ final class PlacementCommands {
             Floors.forIncarnation(incarnations.getCurrent())
                     .raiseCounters(change.getHeaderBuilder(), lost, clock.getWallMillis());
             change.getHeaderBuilder().setPlacement(lost);
-            customer.propose(change, Completion.IGNORE);
+            evaluation.setChange(change);
         }
         return Failures.create(
                 FailureCode.FAILURE_CODE_MOVING,

@@ -2,9 +2,7 @@ package io.domicile.core.request;
 
 import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.Moves;
-import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.protocol.Quarantine;
-import io.domicile.protocol.Requests;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Move;
@@ -12,14 +10,13 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PrepareRestore;
 import io.domicile.protocol.wire.QuarantineReason;
-import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 
-/** Decides which requests a quarantined customer accepts, and evaluates those that end a quarantine. */
+/** Evaluates the commands that end a quarantine, and describes its reasons. */
 final class QuarantineCommands {
     /** With these, the customer is resident at its only home, and its records are a state that has existed. */
     private static final Set<QuarantineReason> RELEASABLE_REASONS = Set.of(
@@ -28,18 +25,6 @@ final class QuarantineCommands {
             QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY);
 
     private QuarantineCommands() {}
-
-    /** Returns whether a quarantined resident accepts {@code request}. */
-    static boolean acceptsRequest(OwnedCustomer customer, Request request) {
-        return !Requests.needsIntactRecords(request)
-                || request.hasReleaseCustomer()
-                || request.hasListHolds()
-                || Requests.editsHolds(request)
-                || (request.getScan().getReadsUnfinishedRestore() && RestoreCommand.isResumable(customer))
-                || (request.getScan().getAllowsGap()
-                        && !Quarantine.getReasons(customer.getPlacement())
-                                .contains(QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE));
-    }
 
     /** Makes {@code change} remove the mark, unless the answer is a failure. It never changes the residence. */
     static Response.Builder releaseCustomer(PlacementCommands placements, Placement placement, Change.Builder change) {

@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.core.command.ResponseWriter;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;

@@ -1,6 +1,8 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.command.CommandSpec;
+import io.domicile.core.command.ResponseWriter;
 import io.domicile.core.customer.Failures;
 import io.domicile.core.feed.FeedService;
 import io.domicile.core.host.Responder;
@@ -17,7 +19,7 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.state.Customers;
-import io.domicile.core.transaction.ControlExecutor;
+import io.domicile.core.transaction.ControlEvaluator;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Permission;
@@ -84,7 +86,7 @@ public final class RequestHandler {
     private final Partitions partitions;
     private final Customers customers;
     private final Router router;
-    private final CommandExecutor executor;
+    private final CommandDispatcher dispatcher;
     private final Relay relay;
     private final HotCustomers hotCustomers;
     private final ResidencePublisher residence;
@@ -107,7 +109,7 @@ public final class RequestHandler {
             Partitions partitions,
             Customers customers,
             Router router,
-            CommandExecutor executor,
+            CommandDispatcher dispatcher,
             ResponseWriter responses,
             Relay relay,
             HotCustomers hotCustomers,
@@ -125,7 +127,7 @@ public final class RequestHandler {
         this.lister = lister;
         this.feed = feed;
         this.operatorCommands = operatorCommands;
-        this.executor = executor;
+        this.dispatcher = dispatcher;
         this.relay = relay;
         this.hotCustomers = hotCustomers;
         this.responses = responses;
@@ -137,7 +139,7 @@ public final class RequestHandler {
 
     /** Runs {@code submitter}, which passes any of {@code batch} to {@link #receive}. */
     public void receiveBatch(List<RequestView> batch, Runnable submitter) {
-        executor.prefetchBatch(batch);
+        dispatcher.prefetchBatch(batch);
         router.runBatch(submitter);
     }
 
@@ -201,8 +203,7 @@ public final class RequestHandler {
     public void tick() {
         relay.tick();
         hotCustomers.startPeriod();
-        executor.trimExportSessions();
-        executor.setFailingBack(partitions.hasHomeGroupLedElsewhere());
+        dispatcher.tick(partitions.hasHomeGroupLedElsewhere());
     }
 
     private void startRequest(RequestView request, Role role, Responder responder) {
@@ -329,7 +330,7 @@ public final class RequestHandler {
         boolean confirms =
                 partition != null && Customers.isResident(probedHeader.getPlacement()) && isTrusted(partition);
         if (confirms) {
-            executor.confirmResidence(probedHeader.getPlacement(), request, responder);
+            dispatcher.confirmResidence(probedHeader.getPlacement(), request, responder);
         }
         return confirms;
     }
@@ -369,7 +370,7 @@ public final class RequestHandler {
         @Override
         protected void tryReads(RecordStore store) {
             try {
-                executor.tryReads(request);
+                dispatcher.tryReads(request);
             } catch (RuntimeException e) {
                 exceptions.containException(e);
             }
@@ -395,15 +396,15 @@ public final class RequestHandler {
         @Override
         protected boolean execute(OwnedCustomer customer) {
             long sentByteCount = responses.getSentByteCount();
-            long readByteCount = executor.getReadByteCount();
-            long blockByteCount = executor.getLargeBlockByteCount();
+            long readByteCount = dispatcher.getReadByteCount();
+            long blockByteCount = dispatcher.getLargeBlockByteCount();
             if (!role.hasPermission(Permission.REHOME)) {
                 request.keepHome();
             }
             boolean isDone = executeRequest(customer);
-            long byteCount =
-                    Math.max(responses.getSentByteCount() - sentByteCount, executor.getReadByteCount() - readByteCount);
-            byteCount = Math.max(byteCount, executor.getLargeBlockByteCount() - blockByteCount);
+            long byteCount = Math.max(
+                    responses.getSentByteCount() - sentByteCount, dispatcher.getReadByteCount() - readByteCount);
+            byteCount = Math.max(byteCount, dispatcher.getLargeBlockByteCount() - blockByteCount);
             router.chargeTurn(byteCount);
             if (hasWaited) {
                 hotCustomers.chargeResumedRequest(request, byteCount);
@@ -420,11 +421,11 @@ public final class RequestHandler {
                 Response.Builder refusal = role == Role.NODE ? null : ClientTimes.checkTime(customer, request);
                 counters.count(Counter.CLIENT_TIMES_REFUSED, refusal == null ? 0 : 1);
                 if (refusal == null && role != Role.NODE && request.hasTransactionControl()) {
-                    refusal = executor.checkClientStep(
+                    refusal = dispatcher.checkClientStep(
                             customer, request.toMessage().getTransactionControl());
                 }
                 if (refusal == null) {
-                    return executor.execute(customer, request, responder);
+                    return dispatcher.execute(customer, request, responder);
                 }
                 sendResponse(refusal);
             } catch (RuntimeException e) {
@@ -534,10 +535,9 @@ public final class RequestHandler {
             boolean isUnrepairable =
                     customers.isUnrepairable(new Digest(request.getDigestHigh(), request.getDigestLow()));
             return request.hasTransactionControl()
-                    ? ControlExecutor.needsIntactRecords(
+                    ? ControlEvaluator.needsIntactRecords(
                             request.toMessage().getTransactionControl(), header.getWork(), isUnrepairable)
-                    : Requests.needsIntactRecords(request.toMessage())
-                            && !(Requests.unblocksErasure(request.toMessage()) && isUnrepairable);
+                    : CommandSpec.classifyRequest(request).needsIntactRecords(isUnrepairable);
         }
 
         @Override

@@ -46,7 +46,6 @@ import io.domicile.storage.RecordStore;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -138,14 +137,6 @@ final class RestoreCommand {
         return placements.describe(placement);
     }
 
-    /** Returns whether a restore can continue from the records that an unfinished one has left. A lost customer has none at first. */
-    static boolean isResumable(OwnedCustomer customer) {
-        return Quarantine.getReasons(customer.getPlacement()).equals(Set.of(QUARANTINE_REASON_UNFINISHED_RESTORE))
-                && !customer.getPlacement().hasIntactSequence()
-                && !customer.hasLostRecords()
-                && customer.getAppliedRecord(SystemKeys.CUSTOMER_ID) != null;
-    }
-
     /** Makes {@code change} remove all records but the id, the stored results, links and open decisions, or returns why it must not. */
     private Response.@Nullable Builder clearRecords(
             OwnedCustomer customer, RestoreRecords part, Change.Builder change) {
@@ -225,7 +216,7 @@ final class RestoreCommand {
 
     private Response.@Nullable Builder checkVersion(OwnedCustomer customer, RestoreRecords part) {
         if ((customer.hasLostRecords() || Quarantine.isQuarantined(customer.getPlacement()))
-                && !(part.getResumesRestore() && isResumable(customer))) {
+                && !(part.getResumesRestore() && customer.hasResumableRestore())) {
             return refuseCondition("the customer has been quarantined since the preview");
         } else if (Quarantine.isQuarantined(customer.getPlacement())
                 && !part.getAcceptsPartialTransactions()

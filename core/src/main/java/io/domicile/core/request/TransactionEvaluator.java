@@ -7,11 +7,13 @@ import io.domicile.core.customer.RecordReader;
 import io.domicile.core.customer.Timers;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.OperationView;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.OperationResult;
@@ -19,6 +21,7 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionResult;
 import io.domicile.storage.ReadLimitException;
+import io.domicile.storage.RecordStore;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -115,6 +118,25 @@ final class TransactionEvaluator {
         return null;
     }
 
+    /** Reads the records that {@link #evaluate} will need from {@code store}, and ignores them. */
+    static void tryReads(RecordStore store, RequestView request) {
+        RecordView record = new RecordView();
+        HeaderView header = new HeaderView();
+        boolean hasTimers = request.hasMutation()
+                && store.readHeader(request.getDigestHigh(), request.getDigestLow(), header)
+                && header.getFirstDeadlineMillis() != 0;
+        for (int index = 0; index < request.getOperationCount(); index++) {
+            OperationView operation = request.getOperation(index);
+            if (operation.needsRecord() || hasTimers) {
+                store.readRecord(
+                        request.getDigestHigh(),
+                        request.getDigestLow(),
+                        operation.getKey(),
+                        record.setNeedsValue(operation.needsValue()));
+            }
+        }
+    }
+
     /** Returns the size of the values that all evaluations have read, also for conditions. */
     long getReadByteCount() {
         return readByteCount;
@@ -138,6 +160,13 @@ final class TransactionEvaluator {
     /** Returns a mutation, which refers to the bytes of the request. */
     RecordView getMutation(int index) {
         return mutations.get(index);
+    }
+
+    /** Appends the mutations of the last evaluation to {@code change}. */
+    void writeMutations(ProtoWriter change) {
+        for (int index = 0; index < mutationCount; index++) {
+            mutations.get(index).writeTo(change, Change.MUTATIONS_FIELD_NUMBER);
+        }
     }
 
     /** Drops the mutations, and every reference to contents. */

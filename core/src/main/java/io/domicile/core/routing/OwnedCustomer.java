@@ -1,7 +1,9 @@
 package io.domicile.core.routing;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.AdmissionContext;
 import io.domicile.core.customer.ExpiryContext;
+import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.replica.Partition;
@@ -19,6 +21,7 @@ import io.domicile.core.time.MedianClock;
 import io.domicile.core.time.UndecidedClockException;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -27,12 +30,14 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.Work;
 import io.domicile.storage.LogPriority;
 import io.domicile.storage.RecordStore;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * The right to read a customer and to propose one change to it. The {@link Router} grants it to the confirmed leader of
  * the owning group, for the current call only. The placement is committed, because no change to it is pending.
  */
-public final class OwnedCustomer implements ExpiryContext {
+public final class OwnedCustomer implements AdmissionContext, ExpiryContext {
     private final HeaderView header = new HeaderView();
     private long digestHigh;
     private long digestLow;
@@ -52,6 +57,8 @@ public final class OwnedCustomer implements ExpiryContext {
 
     /** No replica has intact records, so an erasure must be evaluated without the stored results. */
     private boolean recordsLost;
+
+    private boolean recordsDamaged;
 
     private final HeaderView nextHeader = new HeaderView();
     private boolean hasNextHeader;
@@ -82,6 +89,7 @@ public final class OwnedCustomer implements ExpiryContext {
         customers.readHeader(digestHigh, digestLow, header);
         group = partition.getGroup(header.getPlacement().getHome());
         appliedHeader = null;
+        recordsDamaged = false;
         recordsLost = false;
         hasEffect = false;
         hasNextHeader = false;
@@ -138,11 +146,31 @@ public final class OwnedCustomer implements ExpiryContext {
         return customers.getHybridClock().getMedianClock();
     }
 
-    void setRecordsLost(boolean lost) {
-        recordsLost = lost;
+    void setDamage(@Nullable Damage damage) {
+        recordsDamaged = damage != null;
+        recordsLost = damage != null && damage.isUnrepairable();
     }
 
-    /** Returns whether the records are damaged on every replica. */
+    @Override
+    public boolean hasDamagedRecords() {
+        return recordsDamaged;
+    }
+
+    @Override
+    public boolean hasHeader() {
+        return header.getSequence() != 0;
+    }
+
+    /** A lost customer has no records at first. */
+    @Override
+    public boolean hasResumableRestore() {
+        return Quarantine.getReasons(getPlacement())
+                        .equals(Set.of(QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE))
+                && !getPlacement().hasIntactSequence()
+                && getAppliedRecord(SystemKeys.CUSTOMER_ID) != null;
+    }
+
+    @Override
     public boolean hasLostRecords() {
         return recordsLost;
     }
@@ -201,6 +229,7 @@ public final class OwnedCustomer implements ExpiryContext {
         return leader;
     }
 
+    @Override
     public Placement getPlacement() {
         return header.getPlacement();
     }
@@ -270,7 +299,7 @@ public final class OwnedCustomer implements ExpiryContext {
                 : version;
     }
 
-    /** Returns whether a transaction across customers may have committed, and is not applied here. */
+    @Override
     public boolean isLockedForReads() {
         return hasIntent(header);
     }
@@ -283,9 +312,9 @@ public final class OwnedCustomer implements ExpiryContext {
     }
 
     /**
-     * Returns whether a pending write depends on a record that may have expired before the task's arrival. That write precedes the deadline, so a
-     * read must see it. Later deadlines do not count, or such writes could delay the task for ever.
+     * Deadlines after the task's arrival do not count, or such writes could delay the task for ever.
      */
+    @Override
     public boolean hasOverdueWrite() {
         return hasProposals()
                 && getProposals()
@@ -293,15 +322,12 @@ public final class OwnedCustomer implements ExpiryContext {
                                 digestHigh, digestLow, getMedianClock().getUpperWallMillis() - waitedMillis);
     }
 
-    /** Returns whether a transaction across customers has a lock that is pending, or whose release is not applied. */
+    @Override
     public boolean isLockedForWrites() {
         return hasIntent(header) || hasIntent(getNextHeader());
     }
 
-    /**
-     * Returns whether the customer has no intent and no open decision, so that its records may leave. Otherwise it refuses
-     * new transactions across customers for a time.
-     */
+    @Override
     public boolean tryDrainTransactions() {
         Work work = getNextHeader().getWork();
         if (isLockedForWrites() || (work != null && work.getOpenDecisionCount() > 0)) {
@@ -330,7 +356,7 @@ public final class OwnedCustomer implements ExpiryContext {
         return work != null && work.hasIntent();
     }
 
-    /** Returns whether a further version could equal one that the leader of a later term issues. */
+    @Override
     public boolean isAtVersionLimit() {
         return getProposals().isAtVersionLimit(findLastProposal());
     }

@@ -244,7 +244,7 @@ public final class Router {
                 }
                 return isRefused;
             }
-            customer.setRecordsLost(damage != null && damage.isUnrepairable());
+            customer.setDamage(damage);
             return task.execute(customer);
         } catch (DamagedCustomerException _) {
             // A task reads before it proposes or answers, so it has had no effect.

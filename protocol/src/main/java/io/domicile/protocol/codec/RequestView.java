@@ -390,11 +390,6 @@ public final class RequestView {
         return commandNumber == Request.GET_MOVE_FIELD_NUMBER || commandNumber == Request.ABORT_MOVE_FIELD_NUMBER;
     }
 
-    /** Returns whether the request reads or erases a quarantined duplicate instead of the customer. */
-    public boolean refersToDuplicate() {
-        return commandNumber == Request.ERASE_DUPLICATE_FIELD_NUMBER || (hasScan() && scan.getReadsDuplicate());
-    }
-
     /** See {@link Requests#needsResidence}. */
     public boolean needsResidence() {
         return hasTransaction()

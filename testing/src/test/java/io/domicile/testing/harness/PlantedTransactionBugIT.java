@@ -22,14 +22,14 @@ class PlantedTransactionBugIT {
 
     @Test
     void findsReadThatIgnoresLock() throws Exception {
-        assertThat(findFailedChecks("core.request.CommandExecutor", "(customer.isLockedForReads() ||", "(false ||"))
+        assertThat(findFailedChecks("core.command.CommandAdmission", "customer.isLockedForReads()", "false"))
                 .containsExactly(Check.HISTORY);
     }
 
     @Test
     void findsLostDebit() throws Exception {
         assertThat(findFailedChecks(
-                        "core.transaction.ControlExecutor",
+                        "core.transaction.ControlEvaluator",
                         "boolean isCommitted = resolve.getDecisionTime() != 0;",
                         "boolean isCommitted = resolve.getDecisionTime() != 0 && resolve.getId().getNonce() % 4 != 0;"))
                 .containsExactlyInAnyOrder(Check.TRANSFER, Check.HISTORY);

@@ -17,7 +17,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Whatever backups are recovered, records are served or erased only on proof. */
 class ForkedHistoryTest {
     private static final String COPY = "core.recovery.RestoredCopy";
-    private static final String COMMANDS = "core.request.QuarantineCommands";
+
     private static final int SEED_WITH_FOREIGN_TOMBSTONE = 52;
     private static final int MAX_SEARCHED_SEED = 200;
 
@@ -41,12 +41,13 @@ class ForkedHistoryTest {
                         new Edit(COPY, "undoneAttempt > resolved.getUndoneAttempt()", "false"),
                         ForkedHistoryScenario.SERVES_DEPARTED),
                 arguments(
-                        new Edit(COMMANDS, "request.getScan().getAllowsGap()", "true"), "serves quarantined customer"),
+                        new Edit("core.command.CommandAdmission", "scan.getAllowsGap()", "true"),
+                        "serves quarantined customer"),
                 arguments(
                         new Edit(
-                                COMMANDS,
-                                "request.hasReleaseCustomer()",
-                                "request.hasReleaseCustomer() || request.hasStartMove()"),
+                                "core.command.CommandSpec",
+                                "MOVE(Family.PLACEMENT, RecordUse.REQUIRED, WRITES",
+                                "MOVE(Family.PLACEMENT, RecordUse.REQUIRED, WRITES.without(QUARANTINED)"),
                         "starts a move of quarantined customer"));
     }
 

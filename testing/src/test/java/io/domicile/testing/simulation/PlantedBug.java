@@ -93,8 +93,7 @@ enum PlantedBug {
             "List.of()",
             Invariant.HISTORY,
             Invariant.REPLICAS_AGREE),
-    WRITE_DURING_FREEZE(
-            "core.request.CommandExecutor", "residence == Residence.RESIDENCE_FROZEN", "false", Invariant.ONE_HOME),
+    WRITE_DURING_FREEZE("core.command.CommandAdmission", "contains(commandMask, FROZEN)", "false", Invariant.ONE_HOME),
     MOVE_RESUMED_WITHOUT_DELTA(
             "core.move.ResumePoints", "resumedPoint.getBaseVersion()", "Long.MAX_VALUE - 1", Invariant.HISTORY),
     LATE_CHUNK_AFTER_ABORT(
@@ -304,9 +303,9 @@ enum PlantedBug {
             "false",
             Invariant.RESTORE),
     SERVICE_BEFORE_SEARCH(
-            "core.request.CommandExecutor",
-            "incarnations.isSearchPending() && awaitsSearch(customer, request)",
-            "false",
+            List.of(
+                    new Edit("core.command.CommandAdmission", "SEARCH_PENDING.getMask()", "0"),
+                    new Edit("core.command.CommandAdmission", "ROLLBACK_NOT_SEARCHED.getMask()", "0")),
             Invariant.BALANCES),
     SEARCH_SKIPS_DEPARTED_PARTY(
             "client.internal.TransactionAuditor", ".setDepartedAfterTime(departedAfterTime)", "", Invariant.BALANCES),

@@ -40,7 +40,7 @@ class ProgressPhasesTest {
     @Test
     void revealsErasureThatNeedsFreeSpace() throws IOException, ReflectiveOperationException {
         assertSeedFails(
-                new PlantedBug.Edit("core.request.WriteExecutor", "&& !isAdmittedOnFullDisk(customer, request)", ""),
+                new PlantedBug.Edit("core.request.WriteLimits", "&& !isAdmittedOnFullDisk(customer, request)", ""),
                 "no progress of erasure_on_full_disks");
     }
 

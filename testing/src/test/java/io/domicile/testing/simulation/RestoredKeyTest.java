@@ -310,7 +310,7 @@ class RestoredKeyTest {
     void reportsUnknownOutcomeForResultsOfPreviousRelease(@TempDir Path workDirectory)
             throws IOException, ReflectiveOperationException {
         PlantedBug.Edit edit = new PlantedBug.Edit(
-                "core.transaction.ControlExecutor", "ResultKeys.isKeyedResult(mutation.toMessage())", "false");
+                "core.transaction.ControlEvaluator", "ResultKeys.isKeyedResult(mutation.toMessage())", "false");
 
         assertThat(MutatedProduct.createRunner(UnversionedRunner.class, List.of(edit), workDirectory)
                         .apply(0))

@@ -39,14 +39,14 @@ enum TransactionRace {
             new Edit("core.transaction.Works", "work.clearFenceBallot();", "")),
     WRITE_FOLLOWS_ABORT(
             TransactionRace::writeAfterAbort,
-            new Edit("core.transaction.ControlExecutor", "header.setVersion(header.getVersion() + 1);", "")),
+            new Edit("core.transaction.ControlEvaluator", "header.setVersion(header.getVersion() + 1);", "")),
     CLIENT_DIES_AFTER_DECIDE(
             TransactionRace::killClientAfterDecide,
-            new Edit("core.request.CommandExecutor", "(customer.isLockedForReads() ||", "(false ||"),
-            new Edit("core.request.CommandExecutor", "customer.isLockedForWrites() && !request.hasPart()", "false")),
+            new Edit("core.command.CommandAdmission", "customer.isLockedForReads()", "false"),
+            new Edit("core.command.CommandAdmission", "contains(commandMask, LOCKED_FOR_WRITES)", "false")),
     DECIDE_ARRIVES_AFTER_DEPARTURE_AND_RETURN(
             TransactionRace::decideAfterReturn,
-            new Edit("core.transaction.ControlExecutor", ".setFenceBallot(fenceBallot)", "")),
+            new Edit("core.transaction.ControlEvaluator", ".setFenceBallot(fenceBallot)", "")),
     DECIDE_ARRIVES_AFTER_REMOVAL_OF_FENCE(
             TransactionRace::decideAfterRemovalOfFence,
             new Edit(
@@ -55,16 +55,17 @@ enum TransactionRace {
                     "getFenceBallot(), 0)")),
     DECIDER_IS_ERASED_BEFORE_RESOLVE(
             transfers -> removeDecider(transfers, ""),
-            new Edit("core.request.CommandExecutor", "!customer.tryDrainTransactions()", "false")),
+            new Edit("core.command.CommandAdmission", "!customer.tryDrainTransactions()", "false")),
     DECIDER_MOVES_BEFORE_RESOLVE(
             transfers -> removeDecider(transfers, "us"),
             new Edit("core.move.Transfer", "!customer.tryDrainTransactions()", "false")),
     TAKEOVER_DISCARDS_DECISION_THAT_INQUIRY_SAW(
             TransactionRace::discardDecision,
             new Edit(
-                    "core.transaction.ControlExecutor",
-                    "customer.awaitPending(createCompletion(createResult(decisionTime), responder));",
-                    "responder.accept(createResult(decisionTime));")),
+                    "core.transaction.ControlEvaluator",
+                    "evaluation.addResponse(createResult(decisionTime))",
+                    "evaluation.getChange().getLength() == 0 ? evaluation.reply(createResult(decisionTime))"
+                            + " : evaluation.addResponse(createResult(decisionTime))")),
     PAYER_IS_UNAVAILABLE_DURING_CLEANUP(
             TransactionRace::delayResolve, new Edit("core.transaction.WorkAgent", "error == null", "true")),
     KEY_IS_REPEATED_AFTER_MOVES(

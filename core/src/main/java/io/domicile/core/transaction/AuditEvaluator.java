@@ -1,5 +1,7 @@
 package io.domicile.core.transaction;
 
+import io.domicile.core.command.CommandEvaluator;
+import io.domicile.core.command.Evaluation;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Incarnations;
@@ -7,6 +9,8 @@ import io.domicile.core.state.Customers;
 import io.domicile.core.state.LossMarks;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
+import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.Intent;
 import io.domicile.protocol.wire.LinkPage;
@@ -20,8 +24,8 @@ import io.domicile.storage.RecordStore;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Executes the steps by which an operator finds the transactions of which a recovery has kept only some parts. */
-public final class AuditExecutor {
+/** Evaluates the steps by which an operator finds the transactions of which a recovery has kept only some parts. */
+public final class AuditEvaluator implements CommandEvaluator {
     /** Reaches a customer who has left in its present jurisdiction. */
     public interface ForeignLinks {
         void fetchLinks(Digest digest, Placement placement, long afterTime, Consumer<Response.Builder> responder);
@@ -34,14 +38,16 @@ public final class AuditExecutor {
     private final Incarnations incarnations;
     private final ForeignLinks foreignLinks;
 
-    public AuditExecutor(RecordStore store, Incarnations incarnations, ForeignLinks foreignLinks) {
+    public AuditEvaluator(RecordStore store, Incarnations incarnations, ForeignLinks foreignLinks) {
         this.incarnations = incarnations;
         this.foreignLinks = foreignLinks;
         links = new LinkReader(store, incarnations);
     }
 
-    /** Makes the reads of {@link #execute} as a trial. */
-    public void tryReads(Digest digest, TransactionAudit step) {
+    @Override
+    public void tryReads(RequestView request) {
+        Digest digest = Requests.getDigest(request.toMessage());
+        TransactionAudit step = request.toMessage().getTransactionAudit();
         if (step.hasListLinks()) {
             links.readPage(digest, -1, step.getListLinks());
         } else if (step.hasFindLink() && !links.hasPart(digest, step.getFindLink())) {
@@ -49,8 +55,9 @@ public final class AuditExecutor {
         }
     }
 
-    /** Answers {@code step}, now or later, or returns false if it must run again. */
-    public boolean execute(OwnedCustomer customer, TransactionAudit step, Consumer<Response.Builder> responder) {
+    @Override
+    public Evaluation evaluate(OwnedCustomer customer, RequestView request, Evaluation evaluation) {
+        TransactionAudit step = request.toMessage().getTransactionAudit();
         Placement placement = customer.getPlacement();
         int generation = customer.getHeader().getGeneration();
         boolean isResident = Customers.isResident(placement);
@@ -60,16 +67,17 @@ public final class AuditExecutor {
             page = findPart(customer, step.getFindLink());
         } else if (!step.hasListLinks()) {
             if (isResident) {
-                customer.propose(
-                        createMark(customer),
-                        ControlExecutor.createCompletion(Response.newBuilder().setLinkPage(page), responder));
-                return true;
+                return evaluation
+                        .setChange(createMark(customer))
+                        .addResponse(Response.newBuilder().setLinkPage(page))
+                        .markRepeatable()
+                        .replyAfterCommit();
             } else if (step.hasPartialLink()
                     && !placement.getHintJurisdiction().isEmpty()
                     && incarnations.isSearchPending()) {
                 // Outside a recovery, an operator has no authority over a customer abroad.
-                foreignLinks.quarantineAbroad(customer.getDigest(), placement, step.getPartialLink(), responder);
-                return true;
+                return evaluation.replyRemotely(responder -> foreignLinks.quarantineAbroad(
+                        customer.getDigest(), placement, step.getPartialLink(), responder));
             }
         } else if (hasRecovered && isResident) {
             page = links.readPage(
@@ -80,20 +88,19 @@ public final class AuditExecutor {
         } else if (hasRecovered && placement.getErased()) {
             page = ErasedLinks.readPage(placement, step.getListLinks(), incarnations.getCurrent());
         } else if (hasRecovered && !placement.getHintJurisdiction().isEmpty()) {
-            foreignLinks.fetchLinks(customer.getDigest(), placement, step.getListLinks(), response -> {
-                if (response.hasLinkPage() && !response.getLinkPage().getIsErased()) {
-                    response.getLinkPageBuilder().setIsFromAbroad(true);
-                }
-                responder.accept(markLocalLinks(response, placement, generation));
-            });
-            return true;
+            return evaluation.replyRemotely(responder ->
+                    foreignLinks.fetchLinks(customer.getDigest(), placement, step.getListLinks(), response -> {
+                        if (response.hasLinkPage() && !response.getLinkPage().getIsErased()) {
+                            response.getLinkPageBuilder().setIsFromAbroad(true);
+                        }
+                        responder.accept(markLocalLinks(response, placement, generation));
+                    }));
         }
         if (page == null) {
             customer.requestNextStep();
-            return false;
+            return evaluation.retry();
         }
-        responder.accept(markLocalLinks(Response.newBuilder().setLinkPage(page), placement, generation));
-        return true;
+        return evaluation.reply(markLocalLinks(Response.newBuilder().setLinkPage(page), placement, generation));
     }
 
     /** Relates the links of other stays to the moves from here. A link's generation is the attempt of an arrival, or of a later purge. */

@@ -1,10 +1,12 @@
 package io.domicile.core.request;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.command.CommandEvaluator;
+import io.domicile.core.command.Evaluation;
+import io.domicile.core.command.ResponseWriter;
 import io.domicile.core.customer.RecordReader;
 import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.core.feed.CustomerChangeReader;
-import io.domicile.core.host.Responder;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.LocalShard;
@@ -21,27 +23,29 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
 
 /** Answers a request that changes nothing from applied state, at once and without allocation. */
-final class ReadExecutor {
+final class ReadEvaluator implements CommandEvaluator {
     private final LocalShard localShard;
     private final Slice jurisdictionName;
     private final RecordStore store;
     private final ResponseWriter responses;
+
     private final ScanPage scanPage;
     private final CustomerChangeReader customerChanges;
     private final ExportSessions exports;
     private final MoveDriver driver;
-    private final TransactionEvaluator evaluator = new TransactionEvaluator();
+    private final TransactionEvaluator operations;
     private final RecordReader recordReader = this::readRecord;
     private long digestHigh;
     private long digestLow;
 
-    ReadExecutor(
+    ReadEvaluator(
             LocalShard localShard,
             RecordStore store,
             CustomerChangeReader customerChanges,
             ExportSessions exports,
             MoveDriver driver,
-            ResponseWriter responses) {
+            ResponseWriter responses,
+            TransactionEvaluator operations) {
         jurisdictionName = Slice.copyOf(
                 ByteString.copyFromUtf8(localShard.getJurisdiction().name()));
         this.localShard = localShard;
@@ -50,54 +54,56 @@ final class ReadExecutor {
         this.exports = exports;
         this.driver = driver;
         this.responses = responses;
+        this.operations = operations;
         scanPage = new ScanPage(store);
     }
 
-    /** Returns false if the request has done one step of its work, and must run again. */
-    boolean executeRead(OwnedCustomer customer, RequestView request, Responder responder) {
-        if (!request.hasTransaction() && !request.hasScan()) {
-            if (request.readsCustomerChanges()) {
-                responses.sendResponse(
-                        responder, request.getCallId(), customerChanges.readChanges(request.toMessage()));
-            } else if (request.getCommandCase() == Request.CommandCase.LIST_HOLDS) {
-                responses.sendResponse(
-                        responder,
-                        request.getCallId(),
-                        Response.newBuilder().setHoldList(HoldCommands.readHolds(customer)));
-            } else {
-                sendPlacement(customer.getPlacement(), request, responder);
+    @Override
+    public Evaluation evaluate(OwnedCustomer customer, RequestView request, Evaluation evaluation) {
+        if (request.hasTransaction()) {
+            evaluateTransaction(customer, request, evaluation.getResponse());
+        } else if (request.hasScan()) {
+            if (!tryWritePage(customer, request, evaluation.getResponse())) {
+                customer.requestNextStep();
+                return evaluation.retry();
             }
+        } else if (request.readsCustomerChanges()) {
+            return evaluation.reply(customerChanges.readChanges(request.toMessage()));
+        } else if (request.getCommandCase() == Request.CommandCase.LIST_HOLDS) {
+            return evaluation.reply(Response.newBuilder().setHoldList(HoldCommands.readHolds(customer)));
+        } else {
+            writePlacement(customer.getPlacement(), request, evaluation.getResponse());
+        }
+        return evaluation.addResidence(customer.getPlacement()).reply();
+    }
+
+    @Override
+    public void tryReads(RequestView request) {
+        if (request.hasTransaction()) {
+            TransactionEvaluator.tryReads(store, request);
+        } else if (request.hasScan()) {
+            tryScan(request);
+        } else if (request.readsCustomerChanges()) {
+            customerChanges.readChanges(request.toMessage());
+        }
+    }
+
+    /** Returns false if the scan has done one step of its work, and must run again. */
+    private boolean tryWritePage(OwnedCustomer customer, RequestView request, ProtoWriter response) {
+        if (request.getScan().isExport()) {
+            // Until level 2, a rollback can follow, and the 'import' of release 0.4.0 rejects the keys.
+            boolean includesKeys = request.getScan().getIncludesIdempotencyKeys()
+                    && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL);
+            exports.writePage(customer, request, includesKeys, response);
             return true;
         }
-        ProtoWriter response = responses.beginResponse();
-        try {
-            if (!request.hasScan()) {
-                evaluateTransaction(customer, request, response);
-            } else if (request.getScan().isExport()) {
-                // Until level 2, a rollback can follow, and the 'import' of release 0.4.0 rejects the keys.
-                boolean includesKeys = request.getScan().getIncludesIdempotencyKeys()
-                        && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL);
-                exports.writePage(customer, request, includesKeys, response);
-            } else if (!scanPage.tryWritePage(
-                    request,
-                    customer.getHeader().getVersion(),
-                    customer.getScanCutoffMillis(),
-                    customer.getExpiryCutoffMillis(),
-                    getMaxBatchCount(request) * RecordExpirer.MAX_BATCH_SIZE,
-                    response)) {
-                responses.discardResponse();
-                customer.requestNextStep();
-                return false;
-            }
-        } catch (RuntimeException e) {
-            responses.discardResponse();
-            throw e;
-        } finally {
-            evaluator.clear();
-        }
-        responses.markResidence(customer.getPlacement());
-        responses.sendResponse(responder, request.getCallId());
-        return true;
+        return scanPage.tryWritePage(
+                request,
+                customer.getHeader().getVersion(),
+                customer.getScanCutoffMillis(),
+                customer.getExpiryCutoffMillis(),
+                getMaxBatchCount(request) * RecordExpirer.MAX_BATCH_SIZE,
+                response);
     }
 
     /** Returns how many batches of expired records a scan or an export may delete. One marked request per customer and commit does so. */
@@ -105,12 +111,16 @@ final class ReadExecutor {
         return request.isAwaitingExpiry() ? RecordExpirer.MAX_BATCH_COUNT : 1;
     }
 
-    long getReadByteCount() {
-        return evaluator.getReadByteCount() + scanPage.getReadByteCount() + exports.getReadByteCount();
+    void trimExportSessions() {
+        exports.trimSessions();
     }
 
-    void sendPlacement(Placement placement, RequestView request, Responder responder) {
-        ProtoWriter response = responses.beginResponse();
+    /** Returns the size of the records that all scans have read. */
+    long getReadByteCount() {
+        return scanPage.getReadByteCount() + exports.getReadByteCount();
+    }
+
+    void writePlacement(Placement placement, RequestView request, ProtoWriter response) {
         int resultOffset = response.beginMessage(Response.PLACEMENT_FIELD_NUMBER);
         response.writeBytes(PlacementResult.JURISDICTION_FIELD_NUMBER, jurisdictionName);
         response.writeVarint(PlacementResult.HOME_FIELD_NUMBER, placement.getHome());
@@ -122,16 +132,10 @@ final class ReadExecutor {
             response.writeOptionalVarint(PlacementResult.PURGE_AGE_MILLIS_FIELD_NUMBER, purgeAgeMillis);
         }
         response.endMessage(resultOffset);
-        responses.markResidence(placement);
-        responses.sendResponse(responder, request.getCallId());
-    }
-
-    void tryCustomerChanges(RequestView request) {
-        customerChanges.readChanges(request.toMessage());
     }
 
     /** Reads the page of the request's scan, and discards it. */
-    void tryScan(RequestView request) {
+    private void tryScan(RequestView request) {
         if (request.getScan().isExport()) {
             exports.tryReads(request);
             return;
@@ -146,10 +150,14 @@ final class ReadExecutor {
     private void evaluateTransaction(OwnedCustomer customer, RequestView request, ProtoWriter response) {
         digestHigh = customer.getDigestHigh();
         digestLow = customer.getDigestLow();
-        Failure failure = evaluator.evaluate(
-                customer, request, recordReader, customer.getHeader().getVersion(), response);
-        if (failure != null) {
-            response.writeMessage(Response.FAILURE_FIELD_NUMBER, failure);
+        try {
+            Failure failure = operations.evaluate(
+                    customer, request, recordReader, customer.getHeader().getVersion(), response);
+            if (failure != null) {
+                response.writeMessage(Response.FAILURE_FIELD_NUMBER, failure);
+            }
+        } finally {
+            operations.clear();
         }
     }
 

@@ -1,4 +1,4 @@
-package io.domicile.core.request;
+package io.domicile.core.command;
 
 import io.domicile.core.host.Responder;
 import io.domicile.core.runtime.Incarnations;
@@ -22,7 +22,7 @@ public final class ResponseWriter {
     }
 
     /** Returns the empty buffer for the fields of a response. The caller then sends or discards it. */
-    ProtoWriter beginResponse() {
+    public ProtoWriter beginResponse() {
         if (fields.getLength() != 0) {
             throw new IllegalStateException("the previous response was neither sent nor discarded");
         }
@@ -30,13 +30,13 @@ public final class ResponseWriter {
     }
 
     /** Adds the confirmation of residence to the open response. */
-    void markResidence(Placement placement) {
+    public void markResidence(Placement placement) {
         fields.writeBool(Response.RESIDENT_FIELD_NUMBER, Customers.isResident(placement));
         fields.writeVarint(Response.HOME_FIELD_NUMBER, placement.getHome());
     }
 
     /** Sends the open response. */
-    void sendResponse(Responder responder, long callId) {
+    public void sendResponse(Responder responder, long callId) {
         fields.writeVarint(Response.CALL_ID_FIELD_NUMBER, callId);
         fields.writeVarint(Response.INCARNATION_FIELD_NUMBER, incarnations.getCurrent());
         sentByteCount += fields.getLength();
@@ -44,7 +44,7 @@ public final class ResponseWriter {
         fields.clear();
     }
 
-    void sendResponse(Responder responder, long callId, Response.Builder response) {
+    public void sendResponse(Responder responder, long callId, Response.Builder response) {
         beginResponse().writeFields(response.build());
         sendResponse(responder, callId);
     }
@@ -66,20 +66,20 @@ public final class ResponseWriter {
     }
 
     /** Returns the size of the responses that {@link #deferResponse} retains. */
-    long getDeferredBytes() {
+    public long getDeferredBytes() {
         return deferredBytes;
     }
 
-    long getSentByteCount() {
+    public long getSentByteCount() {
         return sentByteCount;
     }
 
-    void discardResponse() {
+    public void discardResponse() {
         fields.clear();
     }
 
     /** Returns an action that answers the call now or later. */
-    Consumer<Response.Builder> bindCall(Responder responder, long callId) {
+    public Consumer<Response.Builder> bindCall(Responder responder, long callId) {
         return response -> sendResponse(responder, callId, response);
     }
 }

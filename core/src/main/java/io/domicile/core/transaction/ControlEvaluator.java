@@ -2,6 +2,8 @@ package io.domicile.core.transaction;
 
 import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_PARTIAL_TRANSACTION;
 
+import io.domicile.core.command.CommandEvaluator;
+import io.domicile.core.command.Evaluation;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
@@ -11,7 +13,6 @@ import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
-import io.domicile.core.state.Completion;
 import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.FeatureSet;
@@ -21,6 +22,7 @@ import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.MutationCursor;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
+import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.ScanView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
@@ -49,10 +51,10 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Executes the steps of a transaction across customers that carry no contents. Each is idempotent, and is answered only
+ * Evaluates the steps of a transaction across customers that carry no contents. Each is idempotent, and is answered only
  * once the state that it saw is committed.
  */
-public final class ControlExecutor {
+public final class ControlEvaluator implements CommandEvaluator {
     private final LocalShard localShard;
     private final Counters counters;
     private final RecordStore store;
@@ -64,9 +66,8 @@ public final class ControlExecutor {
     private final RecordView record = new RecordView();
     private final MutationCursor intentCursor = new MutationCursor();
     private final ProtoWriter mutationWriter = new ProtoWriter();
-    private final ProtoWriter changeWriter = new ProtoWriter();
 
-    public ControlExecutor(LocalShard localShard, Counters counters, RecordStore store, Incarnations incarnations) {
+    public ControlEvaluator(LocalShard localShard, Counters counters, RecordStore store, Incarnations incarnations) {
         links = new LinkReader(store, incarnations);
         this.localShard = localShard;
         this.counters = counters;
@@ -107,8 +108,10 @@ public final class ControlExecutor {
         return control.hasInquire() && !customer.admitsErasure() ? createLogRefusal() : null;
     }
 
-    /** Makes the reads of {@link #execute} as a trial. */
-    public void tryReads(Digest digest, TransactionControl control) {
+    @Override
+    public void tryReads(RequestView request) {
+        Digest digest = Requests.getDigest(request.toMessage());
+        TransactionControl control = request.toMessage().getTransactionControl();
         Consumer<Slice> reader = key -> store.readRecord(digest.high(), digest.low(), key, new RecordView());
         switch (control.getStepCase()) {
             case RESOLVE -> reader.accept(intentKey);
@@ -124,31 +127,30 @@ public final class ControlExecutor {
         }
     }
 
-    /** Answers {@code control}, now or later, or returns false if it must run again. */
-    public boolean execute(OwnedCustomer customer, TransactionControl control, Consumer<Response.Builder> responder) {
+    @Override
+    public Evaluation evaluate(OwnedCustomer customer, RequestView request, Evaluation evaluation) {
+        TransactionControl control = request.toMessage().getTransactionControl();
         if (control.hasAwaitRelease()) {
-            return awaitRelease(customer, control.getAwaitRelease(), responder);
+            return awaitRelease(customer, control.getAwaitRelease(), evaluation);
         } else if (control.hasListDecisions()) {
-            return listDecisions(customer, control.getListDecisions(), responder);
+            return listDecisions(customer, control.getListDecisions(), evaluation);
         } else if (!customer.admitsChange(selectPriority(control))
                 || customer.getLeader().isBlockedByStall()) {
-            responder.accept(createLogRefusal());
-            return true;
+            return evaluation.reply(createLogRefusal());
         }
         header.copyFrom(customer.getNextHeader());
         try {
             return switch (control.getStepCase()) {
-                case RESOLVE -> resolveIntent(customer, control.getResolve(), responder);
-                case INQUIRE -> answerInquiry(customer, control.getInquire(), responder);
+                case RESOLVE -> resolveIntent(customer, control.getResolve(), evaluation);
+                case INQUIRE -> answerInquiry(customer, control.getInquire(), evaluation);
                 case REPORT_UNREADABLE_DECISION ->
-                    markUndecidablePart(customer, control.getReportUnreadableDecision(), responder);
-                default -> forgetDecisions(customer, control.getForget(), responder);
+                    markUndecidablePart(customer, control.getReportUnreadableDecision(), evaluation);
+                default -> forgetDecisions(customer, control.getForget(), evaluation);
             };
         } finally {
             record.clear();
             intentCursor.clear();
             mutationWriter.clear();
-            changeWriter.clear();
         }
     }
 
@@ -163,30 +165,27 @@ public final class ControlExecutor {
                 : LogPriority.ADMITTED_CHANGE;
     }
 
-    private static boolean awaitRelease(
-            OwnedCustomer customer, TransactionId holder, Consumer<Response.Builder> responder) {
+    private static Evaluation awaitRelease(OwnedCustomer customer, TransactionId holder, Evaluation evaluation) {
         if (hasIntent(Works.getWork(customer.getNextHeader()), holder)) {
-            return false;
+            return evaluation.retry();
         }
-        responder.accept(createResult(0));
-        return true;
+        return evaluation.reply(createResult(0));
     }
 
-    private boolean listDecisions(OwnedCustomer customer, int limit, Consumer<Response.Builder> responder) {
+    private Evaluation listDecisions(OwnedCustomer customer, int limit, Evaluation evaluation) {
         ControlResult.Builder result = ControlResult.newBuilder();
         if (Works.getWork(customer.getHeader()).getOpenDecisionCount() > 0
                 && !scanDecisions(customer.getDigest(), limit, result)) {
             customer.requestNextStep();
-            return false;
+            return evaluation.retry();
         }
         // A busy decider always has recent decisions, which their clients are completing.
         long medianTime = customer.getPartition().getHybridClock().getMedianTime();
         List<StoredDecision> overdueDecisions = result.getDecisionsList().stream()
                 .filter(decision -> Math.abs(medianTime - decision.getDecisionTime()) >= Works.CLEANUP_DELAY_MICROS / 2)
                 .toList();
-        responder.accept(Response.newBuilder()
+        return evaluation.reply(Response.newBuilder()
                 .setControlResult(ControlResult.newBuilder().addAllDecisions(overdueDecisions)));
-        return true;
     }
 
     /** Adds the applied decisions of the oldest transactions to {@code result}, or returns false if it must be repeated. */
@@ -199,11 +198,11 @@ public final class ControlExecutor {
         return status != RecordStore.ScanStatus.INTERRUPTED;
     }
 
-    private boolean resolveIntent(OwnedCustomer customer, Resolve resolve, Consumer<Response.Builder> responder) {
+    private Evaluation resolveIntent(OwnedCustomer customer, Resolve resolve, Evaluation evaluation) {
         Work work = Works.getWork(header);
         if (!hasIntent(work, resolve.getId())) {
             // The answer lets the decider forget, so it must not rest on a lease.
-            return customer.tryConfirmByQuorum() && answerAfterPending(customer, 0, responder);
+            return customer.tryConfirmByQuorum() ? replyAfterCommit(0, evaluation) : evaluation.retry();
         }
         boolean isCommitted = resolve.getDecisionTime() != 0;
         boolean needsPart = isCommitted && Customers.isResident(customer.getPlacement());
@@ -212,23 +211,21 @@ public final class ControlExecutor {
             if (record.getValue().getLength() > LargePartLimiter.MAX_SMALL_PART_BYTES
                     && work.getIntent().getReservedBytes() == 0
                     && !customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
-                responder.accept(createLogRefusal());
-                return true;
+                return evaluation.reply(createLogRefusal());
             }
             Works.raiseCommitTime(header, resolve.getDecisionTime());
             applyIntent(customer, work.getIntent(), resolve.getDecisionTime());
         } else if (needsPart
                 && !Quarantine.getReasons(customer.getPlacement()).contains(QUARANTINE_REASON_PARTIAL_TRANSACTION)) {
             // A recovery or a restore has removed the record. The lock stays until the quarantine is committed.
-            customer.propose(AuditExecutor.createMark(customer), Completion.IGNORE);
-            return false;
+            return evaluation.setChange(AuditEvaluator.createMark(customer)).retry();
         } else {
             encoder.writeSystemRecord(mutationWriter, header, intentKey, null);
             // A recovery can lose this abort, and commit the intent. So no other write may get its version.
             header.setVersion(header.getVersion() + 1);
         }
         counters.count(isCommitted ? Counter.INTENTS_COMMITTED : Counter.INTENTS_ABORTED);
-        return proposeChange(customer, work.toBuilder().clearIntent(), responder);
+        return encodeChange(customer, work.toBuilder().clearIntent(), evaluation);
     }
 
     /** Applies and deletes the intent in {@link #record}, which has the version of the prepare's result. */
@@ -281,30 +278,27 @@ public final class ControlExecutor {
     }
 
     /** A restore or an erasure of the decider aborts the intent although it may have committed, so the mark must precede that. */
-    private boolean markUndecidablePart(
-            OwnedCustomer customer, TransactionId id, Consumer<Response.Builder> responder) {
+    private Evaluation markUndecidablePart(OwnedCustomer customer, TransactionId id, Evaluation evaluation) {
         if (!hasIntent(Works.getWork(header), id)
                 || !Customers.isResident(customer.getPlacement())
                 || Quarantine.getReasons(customer.getPlacement()).contains(QUARANTINE_REASON_PARTIAL_TRANSACTION)) {
-            return answerAfterPending(customer, 0, responder);
+            return replyAfterCommit(0, evaluation);
         }
-        customer.propose(AuditExecutor.createMark(customer), createCompletion(createResult(0), responder));
-        return true;
+        return replyAfterCommit(0, evaluation.setChange(AuditEvaluator.createMark(customer)));
     }
 
-    private boolean answerInquiry(OwnedCustomer customer, Inquire inquiry, Consumer<Response.Builder> responder) {
+    private Evaluation answerInquiry(OwnedCustomer customer, Inquire inquiry, Evaluation evaluation) {
         Work work = Works.getWork(header);
         if (customer.hasLostRecords() && customer.hasProposals()) {
             // A salvage does not see a pending decision.
-            return false;
+            return evaluation.retry();
         }
         OptionalLong decisionTime = findDecisionTime(customer, inquiry.getId());
         counters.count(Counter.TRANSACTION_INQUIRIES);
         if (decisionTime.isEmpty()) {
-            responder.accept(createDamageRefusal());
-            return true;
+            return evaluation.reply(createDamageRefusal());
         } else if (decisionTime.getAsLong() != 0) {
-            return answerAfterPending(customer, decisionTime.getAsLong(), responder);
+            return replyAfterCommit(decisionTime.getAsLong(), evaluation);
         }
         if (links.isFromEarlierIncarnation(inquiry.getId().getIncarnation())
                 && Customers.isResident(customer.getPlacement())) {
@@ -315,38 +309,36 @@ public final class ControlExecutor {
                     Math.max(inquiry.getPrepareTime(), inquiry.getSearchedTime()));
             if (page == null) {
                 customer.requestNextStep();
-                return false;
+                return evaluation.retry();
             }
             for (TransactionLink link : page.getLinksList()) {
                 if (link.getNonce() == inquiry.getId().getNonce()) {
-                    return answerAfterPending(customer, link.getDecisionTime(), responder);
+                    return replyAfterCommit(link.getDecisionTime(), evaluation);
                 }
             }
             if (page.getNextAfterTime() != 0) {
-                responder.accept(Response.newBuilder()
+                return evaluation.reply(Response.newBuilder()
                         .setControlResult(ControlResult.newBuilder().setSearchedTime(page.getNextAfterTime())));
-                return true;
             }
         }
         if (!inquiry.getAcceptsLostDecision()
                 && Customers.isResident(customer.getPlacement())
                 && inquiry.getPrepareTime() < SalvagedDecisions.readLossTime(store, customer)) {
-            responder.accept(createDamageRefusal());
-            return true;
+            return evaluation.reply(createDamageRefusal());
         }
         if (customer.getHeader().getSequence() == 0) {
             // A fence would mark the id as used. No decide can follow: a coordinator prepares only once its decider
             // exists,
             // and a recovery that has lost the creation refuses the transaction.
-            return customer.tryConfirmByQuorum() && answerAfterPending(customer, 0, responder);
+            return customer.tryConfirmByQuorum() ? replyAfterCommit(0, evaluation) : evaluation.retry();
         }
         // The ballot of the transaction is at most that of this part.
         long fenceBallot = Math.max(work.getFenceBallot(), Math.max(inquiry.getPrepareTime(), inquiry.getBallot()));
         Works.raiseCommitTime(header, fenceBallot);
-        return proposeChange(customer, work.toBuilder().setFenceBallot(fenceBallot), responder);
+        return encodeChange(customer, work.toBuilder().setFenceBallot(fenceBallot), evaluation);
     }
 
-    private boolean forgetDecisions(OwnedCustomer customer, Forget forget, Consumer<Response.Builder> responder) {
+    private Evaluation forgetDecisions(OwnedCustomer customer, Forget forget, Evaluation evaluation) {
         Work previous = Works.getWork(header);
         int openCount = previous.getOpenDecisionCount();
         for (TransactionId id : new LinkedHashSet<>(forget.getIdsList())) {
@@ -357,7 +349,7 @@ public final class ControlExecutor {
         }
         boolean endsCleanup = forget.getEndsCleanup() && header.getWork() != null;
         if (openCount == previous.getOpenDecisionCount() && !endsCleanup) {
-            return answerAfterPending(customer, 0, responder);
+            return replyAfterCommit(0, evaluation);
         }
         Work.Builder work = previous.toBuilder().setOpenDecisionCount(openCount);
         if (endsCleanup) {
@@ -367,10 +359,9 @@ public final class ControlExecutor {
         if (work.getOpenDecisionCount() > 0
                 && work.getOpenDecisionCount() == previous.getOpenDecisionCount()
                 && !customer.admitsChange(LogPriority.PERIODIC)) {
-            responder.accept(createLogRefusal());
-            return true;
+            return evaluation.reply(createLogRefusal());
         }
-        return proposeChange(customer, work, responder);
+        return encodeChange(customer, work, evaluation);
     }
 
     /** A recovery can remove the records of a customer, or lose some of its changes, and keep the count. */
@@ -407,23 +398,18 @@ public final class ControlExecutor {
                 && customer.readLatestRecord(TransactionKeys.encodeDecisionKey(id), record);
     }
 
-    private boolean proposeChange(OwnedCustomer customer, Work.Builder work, Consumer<Response.Builder> responder) {
+    private Evaluation encodeChange(OwnedCustomer customer, Work.Builder work, Evaluation evaluation) {
         Works.setWork(header, work, customer.getPartition().getHybridClock().getMedianTime());
-        customer.beginChange(changeWriter, header);
-        changeWriter.writeRawBytes(mutationWriter.getSlice());
-        customer.propose(changeWriter.getSlice(), createCompletion(createResult(0), responder));
-        return true;
+        customer.beginChange(evaluation.getChange(), header);
+        evaluation.getChange().writeRawBytes(mutationWriter.getSlice());
+        return replyAfterCommit(0, evaluation);
     }
 
-    private static boolean answerAfterPending(
-            OwnedCustomer customer, long decisionTime, Consumer<Response.Builder> responder) {
-        customer.awaitPending(createCompletion(createResult(decisionTime), responder));
-        return true;
-    }
-
-    static Completion createCompletion(Response.Builder result, Consumer<Response.Builder> responder) {
-        return committed ->
-                responder.accept(committed ? result : createUnavailable("the leader changed during the request"));
+    private static Evaluation replyAfterCommit(long decisionTime, Evaluation evaluation) {
+        return evaluation
+                .addResponse(createResult(decisionTime))
+                .markRepeatable()
+                .replyAfterCommit();
     }
 
     private static boolean hasIntent(Work work, TransactionId id) {
