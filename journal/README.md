@@ -13,6 +13,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [One streaming protocol](streaming.md)
 - [Acknowledged links between nodes](acknowledged-links.md)
 - [Large values on slow links](slow-links.md)
+- [A home that lags another region's log](lagging-home.md)
 - [Why not super regions or placement restrictions](placement-elsewhere.md)
 
 ## Storage
@@ -119,6 +120,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Scale workloads](scale-workloads.md)
 - [Runs on separate machines](real-machines.md)
 - [`eu` at full size](full-size.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 
 ## Tests and checks
 

@@ -52,6 +52,28 @@ so about 1% of such writes may wait for a second consensus round. That would sta
 A JVM reads its cgroup's limit at its start, so each node was started again with `local restart` from inside its cgroup. The generator needs a limit too: its byte searches would
 cache the nodes' files at its own expense.
 
+## One evaluation, with non-blocking reads
+
+The [first run of `eu` at full size](where-the-time-goes.md) showed both modes of this design failing, although about 1% of the requests missed the page cache, on hosts that reclaim idle pages.
+
+| Mode | Failure |
+|---|---|
+| Cold | One miss in 4,096 checks kept most shards cold. A read cost 12 to 15 µs there, and 7 to 9 µs on the four nodes without misses. |
+| Warm | 63 of 64 reads were unchecked. Steps of 330 to 470 ms with 1 to 2 ms of CPU time blocked shards, by inference in a read of a stalled device. They preceded the elections that we traced. |
+
+So the first table's rejected alternative won. A plain read, scan or write now runs once with non-blocking reads. A miss throws, as damage and the read limit already did,
+and only then does the trial collect the request's other misses. From its first effect on, a request reads as before.
+
+| Way to read 512 random bytes of 2 GiB in the page cache, in C | CPU time, µs |
+|---|---|
+| Copy from the mapping, unchecked | 0.6 to 0.8 |
+| **`mincore`, then that copy** | 1.4 to 1.5 |
+| `preadv2` with `RWF_NOWAIT`. On this kernel a miss also started the device read, so it could wait for a full queue. | 1.7 |
+| `mincore`, then `pread`, as in a cold trial | 2.8 to 2.9 |
+
+An extent of up to 8 KiB is checked once per request. Two clusters ran side by side on the same ten CPUs of a busy machine, each with 250,000 customers, a small record cache and 24,000 operations/s. A script
+evicted 2 MiB of each store five times per second. In that one run a read cost 16.0 µs instead of 24.8, a write the same 87 µs, and the servers 16% less in all. The comparison favors the new code, because the script cannot evict mapped pages: it read 2.4 MB/s, and the old code 13.
+
 ## What went wrong
 
 - The simulator's disk reports a miss at a fixed interval. Two of its seeds then failed liveness: on a slow disk, 32 rounds

@@ -64,10 +64,11 @@ def print_table(header: Iterable[str], rows: Iterable[Iterable[object]]) -> None
 
 def print_verdict(report: Report, echo_millis: list[float]) -> None:
     total, generators = report["traffic"]["total"], report["generators"]
+    starved_count = sum(generator["starved_offered_count"] for generator in generators)
     rows = {
         "Holds; void": f"{report['holds']}; {report['void']}",
         "Violations": report["violation_count"],
-        "Offered operations/s; goodput": f"{report['settings']['rate']:,.0f}; {report['goodput_per_second']:,.0f}",
+        "Offered operations/s; share of starved generators": f"{report['settings']['rate']:,.0f}; {starved_count / (starved_count + total['offered_count']):.0%}",
         "Misses; misses of starved generators": f"{total['miss_count']:,}; {sum(g['starved_miss_count'] for g in generators):,}",
         "Loading, s": format_spread(generator["load_seconds"] for generator in generators),
         "Read p50; p99, ms over the floor": format_latency(total["read_over_floor"]),
