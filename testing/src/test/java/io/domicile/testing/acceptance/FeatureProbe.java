@@ -1,5 +1,11 @@
 package io.domicile.testing.acceptance;
 
+import java.util.function.IntSupplier;
+import io.domicile.cli.Main;
+import io.domicile.cli.console.Console;
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
+import io.domicile.client.OperationResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.domicile.cli.connection.BackupClient;
@@ -35,6 +41,8 @@ final class FeatureProbe {
         LINK_OF_SINGLE_WRITER(FeatureSet.RELEASE_0_5_LEVEL),
         /** A re-home and a transaction can use the same idempotency key. */
         OPERATOR_KEY_NAMESPACE(FeatureSet.RELEASE_0_5_LEVEL),
+        /** The repeat of an import skips a record that was deleted since, where it would otherwise reject the line. */
+        IMPORT_RECEIPT(FeatureSet.RELEASE_0_6_LEVEL),
         /** A purge has {@code Move.erases_read_numbers}. */
         PURGE_OF_READ_NUMBERS(FeatureSet.RELEASE_0_5_LEVEL);
 
@@ -109,7 +117,23 @@ final class FeatureProbe {
         if (moves.getFirst().getErasesReadNumbers()) {
             features.add(Feature.PURGE_OF_READ_NUMBERS);
         }
+        if (skipsImportedLine()) {
+            features.add(Feature.IMPORT_RECEIPT);
+        }
         return features;
+    }
+
+    private boolean skipsImportedLine() {
+        String customerId = idPrefix + "imported";
+        String line = "{\"customer\": \"%s\", \"key\": \"key\", \"value\": \"value\"}".formatted(customerId);
+        IntSupplier importer = () -> Main.runCommand(
+                new Console(new ByteArrayInputStream(line.getBytes(StandardCharsets.UTF_8)), System.out, System.err),
+                "import", "-", "--dir=" + cluster.getDirectory());
+        assertThat(importer.getAsInt()).isZero();
+        blockingClient.delete(customerId, "key");
+        int exitCode = importer.getAsInt();
+        assertThat(blockingClient.getAll(customerId, List.of("key")).results()).noneMatch(OperationResult::exists);
+        return exitCode == 0;
     }
 
     private String createCustomer(String name) {
