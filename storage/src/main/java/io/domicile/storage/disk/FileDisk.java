@@ -116,11 +116,15 @@ public final class FileDisk implements Disk {
 
     @Override
     public List<String> listFiles() {
-        try (Stream<Path> paths = ReservedDescriptors.runOpener(() -> Files.list(directory))) {
-            return paths.filter(path -> !Files.isDirectory(path))
-                    .map(path -> path.getFileName().toString())
-                    .sorted()
-                    .toList();
+        try {
+            return ReservedDescriptors.runOpener(() -> {
+                try (Stream<Path> paths = Files.list(directory)) {
+                    return paths.filter(path -> !Files.isDirectory(path))
+                            .map(path -> path.getFileName().toString())
+                            .sorted()
+                            .toList();
+                }
+            });
         } catch (IOException e) {
             throw describeFailure("list", directory, e);
         }

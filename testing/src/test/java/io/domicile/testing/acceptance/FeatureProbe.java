@@ -1,14 +1,10 @@
 package io.domicile.testing.acceptance;
 
-import java.util.function.IntSupplier;
-import io.domicile.cli.Main;
-import io.domicile.cli.console.Console;
-import java.io.ByteArrayInputStream;
-import java.nio.charset.StandardCharsets;
-import io.domicile.client.OperationResult;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.cli.Main;
 import io.domicile.cli.connection.BackupClient;
+import io.domicile.cli.console.Console;
 import io.domicile.cli.directory.ClusterDirectory;
 import io.domicile.cli.directory.CredentialFiles;
 import io.domicile.client.BlockingClient;
@@ -16,6 +12,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.Operation;
+import io.domicile.client.OperationResult;
 import io.domicile.client.Part;
 import io.domicile.client.RequestOptions;
 import io.domicile.core.customer.ResultKeys;
@@ -28,9 +25,12 @@ import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.PartQuery;
 import io.domicile.protocol.wire.StoredResult;
+import java.io.ByteArrayInputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /** Observes which gated features the nodes of {@code eu} use for new customers. Its backup agent must be of this release. */
 final class FeatureProbe {
@@ -128,7 +128,9 @@ final class FeatureProbe {
         String line = "{\"customer\": \"%s\", \"key\": \"key\", \"value\": \"value\"}".formatted(customerId);
         IntSupplier importer = () -> Main.runCommand(
                 new Console(new ByteArrayInputStream(line.getBytes(StandardCharsets.UTF_8)), System.out, System.err),
-                "import", "-", "--dir=" + cluster.getDirectory());
+                "import",
+                "-",
+                "--dir=" + cluster.getDirectory());
         assertThat(importer.getAsInt()).isZero();
         blockingClient.delete(customerId, "key");
         int exitCode = importer.getAsInt();
