@@ -280,7 +280,6 @@ public final class Shard {
      */
     public void setLoad(int utilizationPercent, long queueDelayMillis) {
         components.health.setLoad(utilizationPercent, queueDelayMillis);
-        components.heartbeats.setUtilization(utilizationPercent);
     }
 
     /** Sets how long the process has run before {@link #start}. Leaders send a shard that started slowly its backlog faster. */

@@ -120,11 +120,9 @@ public final class Heartbeats {
     private final Peers peers;
     private final HostedGroups groups;
     private final RequestLoad load;
-    private final FailbackRamp failbackRamp;
-    private final TakeoverBalancer balancer;
-    private final LeadershipShedder shedder;
+    private final ReturnReadiness readiness;
+    private final LeaderController controller;
     private final Map<Peer, Link> links = new LinkedHashMap<>();
-    private final Utilization utilization = new Utilization();
     private final Map<RaftGroup, List<Replica>> linkedReplicas = new HashMap<>();
     private final Set<Peer> sharingPeers = new LinkedHashSet<>();
     private long linkedLayoutVersion;
@@ -157,10 +155,9 @@ public final class Heartbeats {
         this.groups = groups;
         this.session = session;
         this.listener = listener;
-        balancer = new TakeoverBalancer(localShard, clock, counters, peers);
-        shedder = new LeadershipShedder(localShard, clock, counters, health, peers);
         load = new RequestLoad(settings.busyRequestRate());
-        failbackRamp = new FailbackRamp(localShard, clock, load);
+        readiness = new ReturnReadiness(localShard, clock, groups, load);
+        controller = new LeaderController(localShard, clock, counters, health, peers, groups, load, readiness);
     }
 
     /** Finds the peers that share a partition with this shard. Only they, and those kept in contact, get heartbeats. */
@@ -183,7 +180,7 @@ public final class Heartbeats {
 
     /** Returns whether this shard may ask leaders to keep groups that have caught up here. */
     public boolean mayPostponeGroups() {
-        return shedder.isShedding() || failbackRamp.mayPostponeAnyGroup();
+        return controller.mayPostponeGroups();
     }
 
     /** Returns whether the next heartbeats and replies would repeat the claims and answers of {@code group}. */
@@ -191,28 +188,23 @@ public final class Heartbeats {
         return links.values().stream().allMatch(link -> link.claims.isUnchanged(group));
     }
 
-    public void setUtilization(int percent) {
-        utilization.setRunningPercent(percent);
-    }
-
     public void recordTick() {
-        utilization.recordTick(clock.getNowMillis());
-        shedder.recordTick(failbackRamp.isFinished());
+        controller.recordTick();
         silentTickCount = arePeersSilent ? Math.min(silentTickCount + 1, ISOLATION_TICK_COUNT) : 0;
         isolated = silentTickCount == ISOLATION_TICK_COUNT;
     }
 
     public void setWarmingUp(boolean warmingUp) {
-        failbackRamp.setHostWarmingUp(warmingUp);
+        readiness.setHostWarmingUp(warmingUp);
     }
 
     public boolean needsCachePrefill() {
-        return failbackRamp.needsCachePrefill();
+        return readiness.needsCachePrefill();
     }
 
     /** Notes that the customers of all lower partitions are cached. {@link Integer#MAX_VALUE} ends the prefill. */
     public void setPrefillPartition(int partition) {
-        failbackRamp.setPrefillPartition(partition);
+        readiness.setPrefillPartition(partition);
     }
 
     /** Returns whether no replica in another region has answered for about 600 ms. Any thread may call it. */
@@ -233,11 +225,7 @@ public final class Heartbeats {
             round++;
             confirmDiskIfAccepted();
             load.sampleLocalRate(nowMillis, counters.getCount(Counter.REQUESTS));
-            failbackRamp.observeGroups(groups);
-            shedder.compareWithPeers(sharingPeers);
-            if (balancer.observeGroups(groups)) {
-                links.keySet().forEach(this::balanceGroups);
-            }
+            controller.placeLeaders(sharingPeers);
             arePeersSilent = checkPeersSilent();
             links.forEach((peer, link) -> {
                 link.claims.expireAnswers(settings.supportMillis());
@@ -295,20 +283,17 @@ public final class Heartbeats {
                 .setHasData(listener.hasData())
                 .setStartPosition(session.getStartPosition())
                 .setUntrusted(session.isUntrusted())
-                .setUtilizationPercent(utilization.getPercent())
                 .setHealthy(health.isHealthy())
                 .setHasCapacity(health.hasCapacity())
                 .setRewriteSpaceBytes(health.getRewriteSpaceBytes())
                 .setHasStalledWrites(health.hasStalledWrites())
-                .setHasSlowCheckpoints(health.hasSlowCheckpoints())
-                .setHasCheckpointHeadroom(health.hasCheckpointHeadroom())
                 .setStartupMillis(health.getStartupMillis())
                 .setRefusesRequestedExpiry(!health.hasLogSpaceFor(LogPriority.REQUESTED_EXPIRY))
                 .setMinLogPriority(health.getMinLogPriority().level);
         if (incarnations.getSearch().getIncarnation() > 0) {
             reply.setSearch(incarnations.getSearch());
         }
-        shedder.writeDelays(reply);
+        controller.writeLoad(reply);
         if (from.getRegion() == localShard.getRegion() && from.acceptFrame(frame)) {
             reply.setKnowsOtherDisk(from.getDiskRecord().hasSupersededDisks());
         }
@@ -317,7 +302,7 @@ public final class Heartbeats {
                 && heartbeat.getSupportMillis() == settings.supportMillis()
                 && link.claims.tryReceiveClaims(heartbeat)) {
             load.recordLeaderRate(link.claims.hasReceivedClaims() ? heartbeat.getRequestRate() : 0);
-            failbackRamp.observeCatchUp(groups.getActiveGroups());
+            readiness.observeCatchUp();
             link.claims.writeAnswers(heartbeat, reply, (group, claim) -> isPostponed(group, claim, from));
             reply.setReceivesBacklog(groups.getActiveGroups().stream().anyMatch(RaftGroup::isReceivingBacklog));
             heartbeat.getRetiredDiskIdsList().forEach(diskId -> listener.attestRetirement(from.getNodeId(), diskId));
@@ -353,30 +338,11 @@ public final class Heartbeats {
         }
         from.recordReply(reply);
         link.claims.receiveAnswers(reply);
-        shedder.shedGroups(groups);
-        if (failbackRamp.mayRewind()) {
-            balancer.tryReturnGroup(groups.getGroups(), from, utilization.getPercent(), reply.getUtilizationPercent())
-                    .ifPresent(failbackRamp::rewindStep);
-        }
-        balanceGroups(from);
-    }
-
-    private void balanceGroups(Peer peer) {
-        HeartbeatReply reply = peer.getLastReply();
-        if (!reply.getSlow() && !sharingPeers.stream().allMatch(Peer::isHealthy)) {
-            balancer.balanceGroups(groups.getGroups(), peer, utilization.getPercent(), reply.getUtilizationPercent());
-        }
     }
 
     /** A leader serves only once it has applied its log, which a replica with many unsaved changes does slowly. */
     private boolean isPostponed(RaftGroup group, Claim claim, Peer leader) {
-        return group.getCommitIndex() < claim.getCommitIndex()
-                || shedder.defersTo(leader)
-                || failbackRamp.isPostponed(
-                        group,
-                        groups.getGroups(),
-                        utilization.getPercent(),
-                        leader.getLastReply().getUtilizationPercent());
+        return group.getCommitIndex() < claim.getCommitIndex() || controller.isPostponed(group, leader);
     }
 
     private boolean checkPeersSilent() {

@@ -57,6 +57,7 @@ public final class Leader {
     private long tickCommitIndex;
     private long lastProgressMillis;
     private long syncRequestedIndex;
+    private long requestCount;
     private boolean claimed;
     private boolean reconciled;
     private boolean announceCommit;
@@ -200,28 +201,44 @@ public final class Leader {
         listener.requestFlush();
     }
 
-    /** Starts to transfer the leadership to a voter, or returns false if either is not ready for that. */
-    public boolean tryTransferTo(int replicaId) {
+    /** Returns whether this leader and a voter are ready for {@link #startTransfer}. */
+    public boolean mayTransferTo(int replicaId) {
         Replicator replicator = replicators.findReplicator(replicaId);
-        boolean started = replicator != null
+        return replicator != null
                 && isServing()
                 && !replicator.isWarmingUp()
                 && replicator.isReadyFor(0)
-                && transfer.tryStartTransfer(replicator);
-        if (started) {
-            listener.requestTicks();
-        }
-        requestFlushIfPending();
-        return started;
+                && transfer.mayStartTransfer(replicator);
     }
 
     /**
-     * Starts a transfer before this leader has served or sent a claim, so without asking whether the voter is ready. It
-     * completes when the voter has the first entry of the term.
+     * Returns whether a transfer can start before this leader has served or sent a claim, so without asking whether the voter
+     * is ready. It completes when the voter has the first entry of the term.
      */
-    public boolean tryTransferUnclaimed(int replicaId) {
+    public boolean mayTransferUnclaimed(int replicaId) {
         Replicator replicator = replicators.findReplicator(replicaId);
-        return replicator != null && !claimed && !log.isReconciling() && transfer.tryStartTransfer(replicator);
+        return replicator != null && !claimed && !log.isReconciling() && transfer.mayStartTransfer(replicator);
+    }
+
+    /** Requires {@link #mayTransferTo} or {@link #mayTransferUnclaimed}. */
+    public void startTransfer(int replicaId) {
+        listener.requestTicks();
+        transfer.startTransfer(requireNonNull(replicators.findReplicator(replicaId)));
+        requestFlushIfPending();
+    }
+
+    /** Returns the target of the running transfer, or null. */
+    public @Nullable Replica getTransferee() {
+        return transfer.getTransferee();
+    }
+
+    public void countRequest() {
+        requestCount++;
+    }
+
+    /** Returns the number of requests that this leader has executed. */
+    public long getRequestCount() {
+        return requestCount;
     }
 
     /** Returns the claims for a heartbeat to {@code nodeId}, one for each follower there, and adopts their sync delays. */

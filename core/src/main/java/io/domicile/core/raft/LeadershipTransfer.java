@@ -1,6 +1,7 @@
 package io.domicile.core.raft;
 
 import io.domicile.core.time.LocalClock;
+import io.domicile.protocol.Topology.Replica;
 import io.domicile.protocol.wire.Membership;
 import org.jspecify.annotations.Nullable;
 
@@ -90,19 +91,23 @@ final class LeadershipTransfer {
         }
     }
 
-    /** Starts a transfer that the host asks for, unless the membership is changing or the last attempt was too recent. */
-    boolean tryStartTransfer(Replicator target) {
+    /** Returns whether the host may start a transfer: the membership is not changing, and the last attempt is not recent. */
+    boolean mayStartTransfer(Replicator target) {
         Membership membership = log.getLastMembership();
-        long nowMillis = clock.getNowMillis();
-        if (transferee != null
-                || nowMillis < deadlineMillis
-                || membership.hasIncoming()
-                || !Quorums.isVoter(membership, target.getReplica().id())) {
-            return false;
-        }
+        return transferee == null
+                && clock.getNowMillis() >= deadlineMillis
+                && !membership.hasIncoming()
+                && Quorums.isVoter(membership, target.getReplica().id());
+    }
+
+    void startTransfer(Replicator target) {
         transferee = target;
-        deadlineMillis = nowMillis + TIMEOUT_MILLIS;
-        return true;
+        deadlineMillis = clock.getNowMillis() + TIMEOUT_MILLIS;
+    }
+
+    @Nullable
+    Replica getTransferee() {
+        return transferee == null ? null : transferee.getReplica();
     }
 
     /** Returns the transferee if it has the whole log and all of that is committed, or else null. */

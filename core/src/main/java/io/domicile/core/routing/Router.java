@@ -180,6 +180,7 @@ public final class Router {
         OwnedCustomer customer = task.customer;
         if (isDone) {
             customer.getPartition().countRequest();
+            leader.countRequest();
         } else if (customer.needsQuorum()) {
             awaitQuorum(task, leader);
         } else if (customer.takeStepRequest()) {

@@ -66,21 +66,21 @@ class FailbackTest {
     }
 
     @Test
-    void rampPausesWhileTheNodeIsBusierThanTheLeadersButNotForEver() {
+    void rampStopsDuringAQueueAndSlowsDownAtHighUtilization() {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);
-            home.findShard(0).setUtilization(90);
+            home.findShard(0).setLoad(90, 50);
             runUnderLoad(script, home, 10_000);
             assertThat(script.countLedGroups(home)).isZero();
 
             home.findShard(0).setUtilization(30);
-            runUnderLoad(script, home, 400);
+            runUnderLoad(script, home, 500);
             assertThat(script.countLedGroups(home)).isEqualTo(1);
 
             home.findShard(0).setUtilization(90);
-            runUnderLoad(script, home, 15_000);
+            runUnderLoad(script, home, 3_500);
             assertThat(script.countLedGroups(home)).isEqualTo(1);
-            runUnderLoad(script, home, 44_000);
+            runUnderLoad(script, home, 22_000);
             assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
         });
     }
@@ -91,7 +91,7 @@ class FailbackTest {
             SimulatedNode home = restartFirstRegion(script);
             runUntilLeading(script, home, home, 4);
 
-            home.findShard(0).setUtilization(100);
+            home.findShard(0).setLoad(100, 50);
             runUnderLoad(script, home, 1_000);
             assertThat(script.countLedGroups(home)).isEqualTo(4);
             runUnderLoad(script, home, 2_500);
@@ -125,7 +125,7 @@ class FailbackTest {
     }
 
     @Test
-    void busyNodeTakesAGroupEveryTwoToSevenSeconds() {
+    void busyNodeWaitsUpToTwoSecondsPerGroupForItsCache() {
         FaultScript.run(script -> {
             SimulatedNode home = restartFirstRegion(script);
             SimulatedNode survivor = script.getNode(EU, 1);
@@ -133,10 +133,10 @@ class FailbackTest {
             runAtRate(script, survivor, 3_000, 6);
             home.findShard(0).setWarmingUp(false);
 
-            runAtRate(script, survivor, 1_900, 6);
+            runAtRate(script, survivor, 800, 6);
             assertThat(script.countLedGroups(home)).isEqualTo(1);
-            runAtRate(script, survivor, 5_600, 6);
-            assertThat(script.countLedGroups(home)).isBetween(2L, 4L);
+            runAtRate(script, survivor, 3_700, 6);
+            assertThat(script.countLedGroups(home)).isBetween(3L, 5L);
         });
     }
 

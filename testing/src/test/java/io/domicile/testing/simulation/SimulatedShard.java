@@ -161,7 +161,11 @@ final class SimulatedShard implements Network {
     }
 
     void setUtilization(int percent) {
-        execute(() -> shard.setLoad(percent, 0));
+        setLoad(percent, 0);
+    }
+
+    void setLoad(int utilizationPercent, long queueDelayMillis) {
+        execute(() -> shard.setLoad(utilizationPercent, queueDelayMillis));
     }
 
     boolean isIsolated() {

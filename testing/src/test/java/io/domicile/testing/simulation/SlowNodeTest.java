@@ -24,25 +24,25 @@ class SlowNodeTest {
     enum Bug {
         LONG_SYNCS_IGNORED(
                 "nodeWithSlowSyncsLeadsNothingAndStillVotes",
-                "SlownessDetector",
+                "SlownessMeter",
                 "longSyncMillis.getPercentOfWindow() > MAX_LONG_SYNC_PERCENT",
                 "false"),
         LATE_TICKS_IGNORED(
-                "twoSlowReplicasLeaveAllGroupsToTheThird",
-                "SlownessDetector",
+                "survivorWithLateTicksLeadsNothing",
+                "SlownessMeter",
                 "Math.max(MAX_LATE_PERCENT, PEER_FACTOR * peerLatePercent)",
                 "100"),
-        PEERS_NOT_COMPARED("generalOverloadMovesNoGroup", "SlownessDetector", "PEER_FACTOR * peerLatePercent", "0"),
+        PEERS_NOT_COMPARED("generalOverloadMovesNoGroup", "SlownessMeter", "PEER_FACTOR * peerLatePercent", "0"),
         ONE_PAUSE_COUNTED_IN_FULL(
                 "oneLongPauseIsNoSlowness",
-                "SlownessDetector",
+                "SlownessMeter",
                 "MAX_COUNTED_MILLIS = 1_000",
                 "MAX_COUNTED_MILLIS = 10_000"),
         BUSY_PEER_RECEIVES_GROUPS(
                 "busyPeersReceiveNoGroup",
-                "LeadershipShedder",
-                "&& peer.getLastReply().getUtilizationPercent() < maxUtilizationPercent",
-                "");
+                "LeaderPolicy",
+                "MAX_SLOWNESS_TARGET_PERCENT = 60",
+                "MAX_SLOWNESS_TARGET_PERCENT = 100");
 
         final String testName;
         final transient PlantedBug.Edit edit;
@@ -94,9 +94,13 @@ class SlowNodeTest {
             assertThat(countLeaderships(script, node)).isZero();
             assertThat(script.getHealth().survivesRegionLoss()).isTrue();
 
+            // Every commit now waits for the slow log, so no handover would help.
+            long handoverCount = script.getCounter(node, "handovers_for_load");
+            long followedCount = countLeaderships(script, script.getNode(EU, 2));
             script.getNode(EU, 1).holdDown(true);
             writeForMillis(script, 10_000);
-            assertThat(countLeaderships(script, node)).isZero();
+            assertThat(script.getCounter(node, "handovers_for_load")).isEqualTo(handoverCount);
+            assertThat(countLeaderships(script, script.getNode(EU, 2))).isGreaterThanOrEqualTo(followedCount);
         });
     }
 
@@ -104,6 +108,17 @@ class SlowNodeTest {
     void twoSlowReplicasLeaveAllGroupsToTheThird() {
         runScript(script -> {
             pauseRepeatedly(script, List.of(script.getNode(EU, 0), script.getNode(EU, 1)), 150, 250, 15_000);
+
+            assertThat(script.listGroups(script.getNode(EU, 2))).allMatch(GroupStatus::getLeading);
+        });
+    }
+
+    @Test
+    void survivorWithLateTicksLeadsNothing() {
+        runScript(script -> {
+            script.getNode(EU, 1).holdDown(true);
+
+            pauseRepeatedly(script, List.of(script.getNode(EU, 0)), 150, 250, 15_000);
 
             assertThat(script.listGroups(script.getNode(EU, 2))).allMatch(GroupStatus::getLeading);
         });

@@ -12,9 +12,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** {@code eu-1} is down, and {@code eu-2} leads all its groups. */
 class TakeoverBalanceTest {
     @ParameterizedTest
-    @CsvSource({"50, 10, 0", "90, 88, 0", "90, 40, 3"})
-    void busySurvivorHandsHalfOfTheGroupsToLessBusyOne(int leaderPercent, int otherPercent, int expectedCount) {
-        FaultScript.run(script -> {
+    @CsvSource({"30, 0", "52, 3"})
+    void survivorThatBecomesBusyHandsHalfOfTheGroupsToLessBusyOne(int normalPercent, int expectedCount) {
+        LoadModel.runAtUtilization(10, model -> {
+            FaultScript script = model.script;
             SimulatedNode leader = script.getNode(EU, 1);
             SimulatedNode other = script.getNode(EU, 2);
             // The elections of a restart put entries into every log, which the cut-off node lacks.
@@ -26,11 +27,8 @@ class TakeoverBalanceTest {
             script.runForMillis(5_000);
             assertThat(countTakenGroups(script, leader)).isEqualTo(PARTITION_COUNT);
 
-            other.findShard(0).setUtilization(otherPercent);
-            // A reply with the previous utilization may be in flight.
-            script.runForMillis(200);
-            leader.findShard(0).setUtilization(leaderPercent);
-            script.runForMillis(10_000);
+            model.setUtilization(normalPercent);
+            model.runForMillis(20_000);
 
             assertThat(countTakenGroups(script, other)).isEqualTo(expectedCount);
             assertThat(script.getCounter(leader, "handovers_for_load")).isEqualTo(expectedCount);

@@ -6,7 +6,7 @@ import java.util.Arrays;
  * Decides whether a shard is slow: late ticks or long syncs have taken much of the last seconds, and far more than on its
  * fastest peer. Under general overload no shard is slow. Slowness only moves leaderships. It never affects a vote or a quorum.
  */
-final class SlownessDetector {
+final class SlownessMeter {
     static final int WINDOW_SECONDS = 10;
 
     private static final long MIN_PENALTY_MILLIS = 30_000;
@@ -54,6 +54,7 @@ final class SlownessDetector {
     private int latePercent;
     private int meanSyncMillis;
     private boolean slow;
+    private boolean slowLoop;
 
     /** {@code finishedSyncMillis} is the duration of the sync that has ended since the previous tick, or 0. */
     void recordTick(long nowMillis, long finishedSyncMillis) {
@@ -78,7 +79,8 @@ final class SlownessDetector {
     void compareWithPeers(long nowMillis, long peerLatePercent, long peerSyncMillis) {
         latePercent = lateMillis.getPercentOfWindow();
         meanSyncMillis = (int) (syncMillis.getSum() / Math.max(1, syncCount.getSum()));
-        boolean hasDelays = latePercent > Math.max(MAX_LATE_PERCENT, PEER_FACTOR * peerLatePercent)
+        boolean hasLateTicks = latePercent > Math.max(MAX_LATE_PERCENT, PEER_FACTOR * peerLatePercent);
+        boolean hasDelays = hasLateTicks
                 || (longSyncMillis.getPercentOfWindow() > MAX_LONG_SYNC_PERCENT
                         && meanSyncMillis > Math.max(MAX_SYNC_MILLIS, PEER_FACTOR * peerSyncMillis));
         if (hasDelays && !slow) {
@@ -89,6 +91,12 @@ final class SlownessDetector {
             slowUntilMillis = nowMillis + penaltyMillis;
         }
         slow = penaltyMillis > 0 && nowMillis < slowUntilMillis;
+        slowLoop = slow && (slowLoop || hasLateTicks);
+    }
+
+    /** Returns whether late ticks have contributed to {@link #isSlow}. */
+    boolean hasSlowLoop() {
+        return slowLoop;
     }
 
     /** Returns whether the shard has delays, or had them within a time that doubles with each relapse. */

@@ -1,0 +1,232 @@
+package io.domicile.core.lease;
+
+import static java.util.Objects.requireNonNull;
+
+import io.domicile.core.lease.LoadSnapshot.AwayGroup;
+import io.domicile.core.lease.LoadSnapshot.LedGroup;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Decides which groups a shard hands over and takes back. Every result depends only on the arguments. A shard with a queue
+ * never receives a group for its load, so nothing moves under general overload.
+ */
+final class LeaderPolicy {
+    /** Below this utilization, the survivor that has won a group keeps it: it is usually the nearer one to its clients. */
+    static final int MIN_BALANCE_PERCENT = 65;
+
+    /** A shorter queue is a burst, which ends before a handover would help. */
+    static final long LASTING_QUEUE_MILLIS = 400;
+
+    /** The least time between shedding a group and taking one back. */
+    static final long MIN_BACKOFF_MILLIS = 4_000;
+
+    private static final int MAX_TARGET_PERCENT = 85;
+
+    /** After this time with a queue, requests will miss their deadlines unless a target gives up its reserve. */
+    private static final long URGENT_QUEUE_MILLIS = 1_000;
+
+    private static final int MAX_URGENT_TARGET_PERCENT = 100;
+
+    /** A slow shard still serves, so its targets keep a reserve for the loss of a region, unless that has happened. */
+    private static final int MAX_SLOWNESS_TARGET_PERCENT = 60;
+
+    private static final int MAX_SLOWNESS_SURVIVOR_PERCENT = 80;
+
+    /** By how much a handover must lower the higher of two utilizations. */
+    private static final int MIN_TAKEOVER_GAIN_PERCENT = 2;
+
+    private static final int MIN_BALANCE_GAIN_PERCENT = 5;
+
+    /** Handing over a lighter group relieves nothing. */
+    private static final double MIN_WEIGHT = 0.1;
+
+    /** Utilization overstates the load of a loop that batches, so a home without a queue tries a group after this time. */
+    private static final long PROBE_MILLIS = 4_000;
+
+    /** A shard to which a returned group has brought its queue back trusts its utilization for this multiple of its backoff. */
+    private static final int PROBE_BACKOFF_FACTOR = 16;
+
+    enum Reason {
+        /** Checkpoints are too slow for the writes. */
+        CHECKPOINTS,
+        /** The survivors share the groups of a lost region, before the requests that have waited for them arrive. */
+        TAKEOVER,
+        /** Requests have had to wait for the loop for a while. */
+        QUEUE,
+        /** The loop or the log is far slower than that of a peer. */
+        SLOWNESS,
+        /** A group that is away from its home has a far less busy voter. */
+        BALANCE
+    }
+
+    /** {@code predictedPercent} is the utilization of {@code target} after the handover. */
+    record Handover(LedGroup group, ShardLoad target, Reason reason, double predictedPercent) {}
+
+    /**
+     * The times that pace the return of groups.
+     *
+     * @param sinceShedMillis since the shard handed a group over because of its queue
+     * @param backoffMillis how long it then takes none back
+     * @param sinceReturnMillis since it last took one back
+     */
+    record ReturnHistory(long sinceShedMillis, long backoffMillis, long sinceReturnMillis) {}
+
+    private final LoadSnapshot snapshot;
+    private final ShardLoad local;
+    private final LoadForecast forecast;
+    private final List<LedGroup> ledGroups;
+    private final List<Handover> handovers = new ArrayList<>();
+
+    private LeaderPolicy(LoadSnapshot snapshot, List<LedGroup> groups) {
+        this.snapshot = snapshot;
+        local = snapshot.local();
+        forecast = new LoadForecast(snapshot);
+        ledGroups = new ArrayList<>(groups);
+    }
+
+    /** Returns the handovers of {@code groups} that should start now, for the first of {@code reasons} that yields any. */
+    static List<Handover> planHandovers(LoadSnapshot snapshot, List<LedGroup> groups, Set<Reason> reasons) {
+        LeaderPolicy policy = new LeaderPolicy(snapshot, groups);
+        for (Reason reason : Reason.values()) {
+            if (policy.handovers.isEmpty() && reasons.contains(reason) && policy.hasReason(reason)) {
+                policy.addHandovers(reason);
+            }
+        }
+        return policy.handovers;
+    }
+
+    /** Returns those of {@code groups} that the local shard should take back now. The busiest leader is relieved first. */
+    static List<AwayGroup> planReturns(LoadSnapshot snapshot, List<AwayGroup> groups, ReturnHistory history) {
+        LeaderPolicy policy = new LeaderPolicy(snapshot, List.of());
+        List<AwayGroup> returns = new ArrayList<>();
+        Comparator<AwayGroup> order = Comparator.<AwayGroup, Boolean>comparing(group -> group.weight() < MIN_WEIGHT)
+                .thenComparingDouble(group -> -policy.forecast.predictPercent(policy.getPeer(group.leaderNodeId())));
+        for (AwayGroup group : groups.stream().sorted(order).toList()) {
+            if (returns.size() < snapshot.stepCount() && policy.mayReturn(group, history)) {
+                returns.add(group);
+                policy.forecast.addShift(policy.getPeer(group.leaderNodeId()), snapshot.local(), group.weight());
+            }
+        }
+        return returns;
+    }
+
+    /** Returns whether {@code local} refuses every group of {@code leader}, whatever its own utilization. */
+    static boolean defersTo(ShardLoad local, ShardLoad leader) {
+        return (local.hasSlowCheckpoints() && !leader.hasSlowCheckpoints())
+                || (local.isSlow() && !leader.isSlow() && !leader.isSaturated());
+    }
+
+    private boolean mayReturn(AwayGroup group, ReturnHistory history) {
+        ShardLoad leader = getPeer(group.leaderNodeId());
+        if (local.hasQueue()
+                || defersTo(local, leader)
+                || history.sinceShedMillis() < (leader.isOverloaded() ? MIN_BACKOFF_MILLIS : history.backoffMillis())) {
+            return false;
+        }
+        double percent = forecast.predictAfterShift(leader, local, group.weight());
+        return percent <= Math.max(MAX_TARGET_PERCENT, Math.min(forecast.predictPercent(leader), MAX_URGENT_TARGET_PERCENT))
+                || (history.sinceReturnMillis() >= PROBE_MILLIS
+                        && (history.backoffMillis() == MIN_BACKOFF_MILLIS
+                                || history.sinceShedMillis() >= PROBE_BACKOFF_FACTOR * history.backoffMillis()));
+    }
+
+    private boolean hasReason(Reason reason) {
+        return switch (reason) {
+            case CHECKPOINTS -> local.hasSlowCheckpoints();
+            case TAKEOVER -> forecast.predictPercent(local) >= MIN_BALANCE_PERCENT;
+            case QUEUE -> snapshot.queuedMillis() >= LASTING_QUEUE_MILLIS;
+            case SLOWNESS -> local.isSlow();
+            case BALANCE -> snapshot.shifts().isEmpty() && local.utilizationPercent() >= MIN_BALANCE_PERCENT;
+        };
+    }
+
+    /** Prefers a group that is away from its home anyway, then the least busy target, then the heaviest group. */
+    private void addHandovers(Reason reason) {
+        int maxCount = reason == Reason.CHECKPOINTS || reason == Reason.TAKEOVER ? Integer.MAX_VALUE : snapshot.stepCount();
+        ledGroups.sort(Comparator.comparing(this::isAtHome)
+                .thenComparingDouble(this::predictLowestTargetPercent)
+                .thenComparingDouble(group -> -group.weight()));
+        for (LedGroup group : ledGroups) {
+            if (handovers.size() < maxCount) {
+                streamPeers(group.readyNodeIds())
+                        .map(target -> new Handover(group, target, reason, predictTargetPercent(group, target, reason)))
+                        .filter(this::isUseful)
+                        .min(Comparator.comparingDouble(Handover::predictedPercent))
+                        .ifPresent(handover -> {
+                            handovers.add(handover);
+                            forecast.addShift(local, handover.target(), group.weight());
+                        });
+            }
+        }
+    }
+
+    private boolean isUseful(Handover handover) {
+        LedGroup group = handover.group();
+        ShardLoad target = handover.target();
+        boolean relievesLoop = group.weight() >= MIN_WEIGHT && !target.isSlow();
+        boolean staysAway = !isAtHome(group) && target.region() != group.id().home();
+        boolean hasAllVoters = streamPeers(group.voterNodeIds()).allMatch(ShardLoad::isHealthy);
+        double gainPercent = forecast.predictPercent(local) - handover.predictedPercent();
+        return switch (handover.reason()) {
+            // This shard refuses contents as a follower too, so a transfer helps only if both other voters keep up.
+            case CHECKPOINTS ->
+                hasAllVoters && streamPeers(group.voterNodeIds()).allMatch(ShardLoad::hasCheckpointHeadroom);
+            case TAKEOVER ->
+                group.isTakenOver()
+                        && staysAway
+                        && relievesLoop
+                        && gainPercent >= MIN_TAKEOVER_GAIN_PERCENT
+                        && !(target.hasQueue() && target.utilizationPercent() > local.utilizationPercent());
+            case QUEUE ->
+                relievesLoop
+                        && !target.hasQueue()
+                        && handover.predictedPercent()
+                                < (snapshot.queuedMillis() < URGENT_QUEUE_MILLIS
+                                        ? MAX_TARGET_PERCENT
+                                        : MAX_URGENT_TARGET_PERCENT);
+            // Every commit waits for a slow log that the quorum needs, whichever replica leads.
+            case SLOWNESS ->
+                (hasAllVoters || snapshot.hasSlowLoop())
+                        && !target.isSlow()
+                        && !target.hasQueue()
+                        && forecast.predictPercent(target)
+                                < (hasAllVoters ? MAX_SLOWNESS_TARGET_PERCENT : MAX_SLOWNESS_SURVIVOR_PERCENT);
+            // A healthy home will soon take its group back.
+            case BALANCE ->
+                staysAway
+                        && relievesLoop
+                        && !target.hasQueue()
+                        && gainPercent >= MIN_BALANCE_GAIN_PERCENT
+                        && (!hasAllVoters || local.utilizationPercent() >= MAX_TARGET_PERCENT);
+        };
+    }
+
+    private double predictTargetPercent(LedGroup group, ShardLoad target, Reason reason) {
+        return reason == Reason.TAKEOVER
+                ? forecast.predictAfterTakeover(local, target, group.weight())
+                : forecast.predictAfterShift(local, target, group.weight());
+    }
+
+    private double predictLowestTargetPercent(LedGroup group) {
+        return streamPeers(group.readyNodeIds())
+                .mapToDouble(forecast::predictPercent)
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+    }
+
+    private boolean isAtHome(LedGroup group) {
+        return group.id().home() == local.region();
+    }
+
+    private Stream<ShardLoad> streamPeers(List<Integer> nodeIds) {
+        return nodeIds.stream().map(this::getPeer);
+    }
+
+    private ShardLoad getPeer(int nodeId) {
+        return requireNonNull(snapshot.peers().get(nodeId));
+    }
+}
