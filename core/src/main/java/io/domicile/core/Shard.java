@@ -282,11 +282,6 @@ public final class Shard {
         components.health.setLoad(utilizationPercent, queueDelayMillis);
     }
 
-    /** Sets how long the process has run before {@link #start}. Leaders send a shard that started slowly its backlog faster. */
-    public void setStartupMillis(long startupMillis) {
-        components.health.setStartupMillis(startupMillis);
-    }
-
     /** While this is set, a shard under load takes a group only if no other replica can lead it. */
     public void setWarmingUp(boolean warmingUp) {
         components.heartbeats.setWarmingUp(warmingUp);

@@ -179,13 +179,11 @@ final class ShardRunner implements ShardInput {
     /** Starts the shard and its timer. */
     @SuppressWarnings("FutureReturnValueIgnored") // The timer ends with the loop, and runEvent handles its errors.
     void start(DiskListener listener) {
-        long uptimeMillis = ManagementFactory.getRuntimeMXBean().getUptime();
         postEvent(() -> {
             TimeSlices.requestTimeSlice(TIME_SLICE);
             cpuPinner.pinShardThread(shardIndex);
             // Otherwise the empty polls of a spinning loop would add up to one step.
             EventLoops.setPollListener(stepTimer::beginStep);
-            shard.setStartupMillis(uptimeMillis);
             shard.start(listener);
             hasTrustedReplica = shard.hasTrustedReplica();
             // A fixed rate would run a burst of ticks after a pause.

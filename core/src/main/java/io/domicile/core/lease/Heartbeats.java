@@ -287,7 +287,6 @@ public final class Heartbeats {
                 .setHasCapacity(health.hasCapacity())
                 .setRewriteSpaceBytes(health.getRewriteSpaceBytes())
                 .setHasStalledWrites(health.hasStalledWrites())
-                .setStartupMillis(health.getStartupMillis())
                 .setRefusesRequestedExpiry(!health.hasLogSpaceFor(LogPriority.REQUESTED_EXPIRY))
                 .setMinLogPriority(health.getMinLogPriority().level);
         if (incarnations.getSearch().getIncarnation() > 0) {

@@ -157,11 +157,6 @@ public final class Leader {
         return lastHolderIndex > log.getCommitIndex();
     }
 
-    /** Returns whether a follower has received less of its paced backlog than the slowest schedule requires. */
-    public boolean hasOverdueBacklog() {
-        return replicators.computeMaximum(replicator -> replicator.isBacklogOverdue() ? 1 : 0) != 0;
-    }
-
     /** Returns whether this leader keeps its group only for reads. New entries would accumulate until a stall ends. */
     public boolean isBlockedByStall() {
         return blockedByStall;

@@ -70,9 +70,6 @@ final class Replicator {
     private long appliedIndex;
     private boolean needsRedundantIndex;
 
-    /** The last index at the previous grant of the pacer. */
-    private long pacedLastIndex;
-
     /** The node is busy, and no commit waits for a lagging follower. */
     private boolean pacesBacklog;
 
@@ -213,16 +210,11 @@ final class Replicator {
         return !streaming && !probing;
     }
 
-    boolean isBacklogOverdue() {
-        return isPaced() && pacer.isOverdue(clock.getNowMillis(), retainedLog.estimateBytesAfter(nextIndex - 1));
-    }
-
     /** Returns whether {@link #sendBacklogSlice} may send anything. */
     boolean updatePacing(boolean newPacesBacklog) {
         pacesBacklog = newPacesBacklog;
         setProbing(probing);
         if (isPaced() && pacer.checkDeferral(clock.getNowMillis())) {
-            pacedLastIndex = log.getLastIndex();
             return nextIndex <= retainedLog.getBaseIndex();
         }
         return isPaced();
@@ -332,7 +324,6 @@ final class Replicator {
         }
         roundTrip.addSample(clock.getNowMillis() - heartbeat.getSentAtMillis());
         pacer.setDeferred(reply.getBacklogDeferred());
-        pacer.setStartupMillis(heartbeat.getStartupMillis());
         returning = heartbeat.getReceivesBacklog() || heartbeat.getSlow();
         warmingUp = reply.getWarmingUp();
         needsLeaderForQuorum = reply.getNeedsLeaderForQuorum();
@@ -419,13 +410,7 @@ final class Replicator {
         if (!isPaced() || !mayReceive()) {
             return false;
         }
-        long lastIndex = log.getLastIndex();
-        long sentBytes = sendEntries(pacer.grantBytes(
-                clock.getNowMillis(),
-                log.countBytes(pacedLastIndex, lastIndex),
-                retainedLog.estimateBytesAfter(nextIndex - 1)));
-        pacedLastIndex = lastIndex;
-        pacer.consumeBytes(sentBytes);
+        long sentBytes = sendEntries(pacer.grantBytes(clock.getNowMillis(), Math.max(1, retainedLog.estimateBytesAfter(nextIndex - 1))));
         setProbing(probing);
         return sentBytes > 0;
     }
@@ -475,7 +460,6 @@ final class Replicator {
 
     /** Also updates {@link #streaming}. */
     private void setProbing(boolean newProbing) {
-        pacedLastIndex = isPaced() ? pacedLastIndex : log.getLastIndex();
         probing = newProbing;
         streaming = !probing && !(pacesBacklog && isLagging());
         if (!probing && !isLagging()) {

@@ -90,14 +90,8 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
 
     @Override
     public void requestBacklogSlices() {
-        Leader leader = getGroup().getLeader();
-        if (leader != null && getGroup().hasBacklog()) {
-            backlogTask.setWorkClass(WorkClass.QUORUM_RECOVERY);
-        } else if (leader != null && !leader.hasOverdueBacklog()) {
-            backlogTask.setWorkClass(WorkClass.AHEAD_OF_SCHEDULE);
-        } else {
-            backlogTask.setWorkClass(WorkClass.CATCH_UP);
-        }
+        boolean blocksCommits = getGroup().getLeader() != null && getGroup().hasBacklog();
+        backlogTask.setWorkClass(blocksCommits ? WorkClass.QUORUM_RECOVERY : WorkClass.CATCH_UP);
         backlogTask.wakeTask();
     }
 

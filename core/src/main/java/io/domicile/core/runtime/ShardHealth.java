@@ -56,7 +56,6 @@ public final class ShardHealth {
     private long lagExpiryMillis = Long.MIN_VALUE;
     private long headroomStartMillis = Long.MIN_VALUE;
     private boolean hasCheckpointHeadroom;
-    private long startupMillis;
     private long maxLogBytes = Long.MAX_VALUE;
     private int utilizationPercent;
     private long queueDelayMillis;
@@ -257,15 +256,6 @@ public final class ShardHealth {
 
     public void setSlow(boolean isSlow) {
         slow = isSlow;
-    }
-
-    /** Returns the time from the start of the process until the shard ran, or 0 if the host has not set it. */
-    public long getStartupMillis() {
-        return startupMillis;
-    }
-
-    public void setStartupMillis(long millis) {
-        startupMillis = millis;
     }
 
     public boolean isShuttingDown() {

@@ -36,10 +36,7 @@ public enum WorkClass {
     /** Records that were read ahead. They save time only over the following seconds, so a backlog of requests comes first. */
     CACHE_FILL(0.03),
 
-    SCRUB(0.01),
-
-    /** Work that is ahead of its schedule, and therefore yields to a saturated loop. */
-    AHEAD_OF_SCHEDULE(0.002);
+    SCRUB(0.01);
 
     private final double minShare;
 

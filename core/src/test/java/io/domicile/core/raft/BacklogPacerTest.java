@@ -1,25 +1,27 @@
 package io.domicile.core.raft;
 
+import static io.domicile.core.raft.BacklogPacer.DURATION_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class BacklogPacerTest {
     @ParameterizedTest
-    @CsvSource({"0, 40000", "4000, 40000", "14000, 30000", "60000, 20000"})
-    void sendsABacklogSoonerAfterASlowStart(long startupMillis, long expectedMillis) {
+    @CsvSource({"10000000, 0", "100000000, 0", "100000000, 5000"})
+    void backlogFallsEvenlyWhateverItsSizeAndTheNewEntries(long initialBytes, long appendedBytesPerMilli) {
         BacklogPacer pacer = new BacklogPacer(new RaftSettings(400, 512 << 10, 0, 1, 12));
-        pacer.setStartupMillis(startupMillis);
-
-        long backlogBytes = 100_000_000;
+        long backlogBytes = initialBytes;
         long nowMillis = 0;
         for (; backlogBytes > 0; nowMillis++) {
-            long grantedBytes = pacer.grantBytes(nowMillis, 0, backlogBytes);
-            pacer.consumeBytes(grantedBytes);
-            backlogBytes -= grantedBytes;
+            backlogBytes += appendedBytesPerMilli;
+            backlogBytes -= pacer.grantBytes(nowMillis, backlogBytes);
+            if (nowMillis == DURATION_MILLIS / 2) {
+                assertThat(backlogBytes).isCloseTo(initialBytes / 2, withinPercentage(2));
+            }
         }
 
-        assertThat(nowMillis).isBetween(expectedMillis - 100, expectedMillis + 100);
+        assertThat(nowMillis).isCloseTo(DURATION_MILLIS, withinPercentage(1));
     }
 }
