@@ -283,7 +283,7 @@ final class LeaderController {
     private LedGroup describeLedGroup(RaftGroup group) {
         Leader leader = requireNonNull(group.getLeader());
         int previousNodeId = groupLoads.findPreviousLeader(group);
-        boolean isTakenOver = previousNodeId != GroupLoads.NO_NODE && !peers.get(previousNodeId).isHealthy();
+        boolean isTakenOver = !leader.wasTransferred() && previousNodeId != GroupLoads.NO_NODE && !peers.get(previousNodeId).isHealthy();
         long sinceUnclaimedMillis = clock.getNowMillis() - unclaimedTransferMillis;
         boolean skipsClaim = isTakenOver
                 && (sinceUnclaimedMillis < TAKEOVER_MILLIS || sinceUnclaimedMillis >= UNCLAIMED_INTERVAL_MILLIS);

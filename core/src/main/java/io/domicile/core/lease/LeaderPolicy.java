@@ -29,7 +29,10 @@ final class LeaderPolicy {
     /** After this time with a queue, requests will miss their deadlines unless a target gives up its reserve. */
     private static final long URGENT_QUEUE_MILLIS = 1_000;
 
-    private static final int MAX_URGENT_TARGET_PERCENT = 100;
+    private static final int MAX_URGENT_TARGET_PERCENT = 90;
+
+    /** A home takes a group from a busier leader up to this utilization. */
+    private static final int MAX_RETURN_PERCENT = 95;
 
     /** A slow shard still serves, so its targets keep a reserve for the loss of a region, unless that has happened. */
     private static final int MAX_SLOWNESS_TARGET_PERCENT = 60;
@@ -128,7 +131,7 @@ final class LeaderPolicy {
             return false;
         }
         double percent = forecast.predictAfterShift(leader, local, group.weight());
-        return percent <= Math.max(MAX_TARGET_PERCENT, Math.min(forecast.predictPercent(leader), MAX_URGENT_TARGET_PERCENT))
+        return percent <= Math.max(MAX_TARGET_PERCENT, Math.min(forecast.predictPercent(leader), MAX_RETURN_PERCENT))
                 || (history.sinceReturnMillis() >= PROBE_MILLIS
                         && (history.backoffMillis() == MIN_BACKOFF_MILLIS
                                 || history.sinceShedMillis() >= PROBE_BACKOFF_FACTOR * history.backoffMillis()));
@@ -184,10 +187,10 @@ final class LeaderPolicy {
             case QUEUE ->
                 relievesLoop
                         && !target.hasQueue()
-                        && handover.predictedPercent()
-                                < (snapshot.queuedMillis() < URGENT_QUEUE_MILLIS
-                                        ? MAX_TARGET_PERCENT
-                                        : MAX_URGENT_TARGET_PERCENT);
+                        && (handover.predictedPercent() < MAX_TARGET_PERCENT
+                                || (snapshot.queuedMillis() >= URGENT_QUEUE_MILLIS
+                                        && forecast.predictPercent(target) < MAX_URGENT_TARGET_PERCENT
+                                        && handover.predictedPercent() < ShardLoad.SATURATED_PERCENT));
             // Every commit waits for a slow log that the quorum needs, whichever replica leads.
             case SLOWNESS ->
                 (hasAllVoters || snapshot.hasSlowLoop())

@@ -171,8 +171,9 @@ final class Election {
         if (!hasTrustedQuorum()) {
             listener.countEvent(RaftEvent.UNANIMOUS_ELECTION_WON);
         }
+        boolean isTransfer = leadershipTransfer;
         cancelCampaign();
-        transitions.becomeLeader(!hasTrustedQuorum() || state.getTrust() == Trust.TRUST_EMPTY);
+        transitions.becomeLeader(!hasTrustedQuorum() || state.getTrust() == Trust.TRUST_EMPTY, isTransfer);
     }
 
     /** Every vote waits for syncs, so with slow disks no election would end within a fixed timeout. */

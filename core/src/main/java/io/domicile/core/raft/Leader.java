@@ -59,6 +59,7 @@ public final class Leader {
     private long syncRequestedIndex;
     private long requestCount;
     private boolean claimed;
+    private boolean transferred;
     private boolean reconciled;
     private boolean announceCommit;
     private boolean steppedDown;
@@ -145,6 +146,11 @@ public final class Leader {
     public boolean isConfirmedAfter(long millis) {
         listener.requestTicks();
         return lease.isConfirmedAfter(millis);
+    }
+
+    /** Returns whether the previous leader has transferred the group to this one. */
+    public boolean wasTransferred() {
+        return transferred;
     }
 
     /** Returns whether no heartbeat has carried this leadership yet. */
@@ -291,7 +297,8 @@ public final class Leader {
     }
 
     /** Appends the first entry of the term, whose commit also commits all earlier entries. */
-    void startTerm(boolean forced) {
+    void startTerm(boolean forced, boolean isTransfer) {
+        transferred = isTransfer;
         Membership membership = state.getMembership();
         List<Holder> holders = new ArrayList<>(state.getHolders());
         GroupRestart restart = members.findRestart();

@@ -685,7 +685,7 @@ public final class RaftGroup implements EntryReader {
         }
 
         @Override
-        public void becomeLeader(boolean forced) {
+        public void becomeLeader(boolean forced, boolean isTransfer) {
             state.recordLeader(getReplicaId());
             listener.notifyElection();
             follower.forgetLeader();
@@ -696,7 +696,7 @@ public final class RaftGroup implements EntryReader {
                 }
             }
             leader = createLeader();
-            leader.startTerm(forced);
+            leader.startTerm(forced, isTransfer);
             // Only now: after a crash in between, two trusted replicas could elect a leader that does not reconcile.
             if (isRecovering()) {
                 recovery.restoreTrust();

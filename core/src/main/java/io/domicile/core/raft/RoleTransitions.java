@@ -12,5 +12,5 @@ interface RoleTransitions {
     void stepDownAndPostponeCampaign(long delayMillis);
 
     /** With {@code forced}, the log or the state machine may lack committed entries, so the group must reconcile. */
-    void becomeLeader(boolean forced);
+    void becomeLeader(boolean forced, boolean isTransfer);
 }

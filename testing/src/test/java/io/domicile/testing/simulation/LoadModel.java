@@ -108,9 +108,9 @@ final class LoadModel {
         return Math.round(maxMillis);
     }
 
-    /** Returns the number of elections so far, which includes every handover. The winners must still run. */
+    /** Returns the number of elections and handovers that the running nodes have won. */
     long countLeaderChanges() {
-        return script.sumCounters(EU, "elections_won");
+        return script.sumCounters(EU, "elections_won") + script.sumCounters(EU, "handovers_won");
     }
 
     /** Lists the homes of the groups that {@code region} leads, without the catalog's. */
