@@ -31,7 +31,6 @@ import io.domicile.storage.directory.DataDirectory;
 import io.domicile.transport.Connection;
 import io.domicile.transport.EventLoops;
 import io.netty.channel.EventLoop;
-import java.lang.management.ManagementFactory;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;

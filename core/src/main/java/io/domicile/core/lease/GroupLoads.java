@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 final class GroupLoads {
     static final int NO_NODE = -1;
 
-    private static final long SAMPLE_MILLIS = 500;
+    private static final long SAMPLE_MILLIS = 200;
 
     /** A utilization starts to include a change of the leader after half of this time, and includes all of it after this time. */
     private static final long SHIFT_MILLIS = 900;
@@ -135,7 +135,8 @@ final class GroupLoads {
                 .map(entry -> new Shift(
                         entry.previousNodeId,
                         entry.leaderNodeId,
-                        entry.weight * Math.clamp(2 - 2.0 * (double) (nowMillis - entry.shiftMillis) / SHIFT_MILLIS, 0, 1)))
+                        entry.weight
+                                * Math.clamp(2 - 2.0 * (double) (nowMillis - entry.shiftMillis) / SHIFT_MILLIS, 0, 1)))
                 .toList();
     }
 
@@ -164,8 +165,10 @@ final class GroupLoads {
                 entry.sampledRequestCount = leader.getRequestCount();
             }
         });
-        double meanCount =
-                requestCounts.values().stream().mapToLong(count -> count).average().orElse(0);
+        double meanCount = requestCounts.values().stream()
+                .mapToLong(count -> count)
+                .average()
+                .orElse(0);
         meanRequestRate = (int) (meanCount * 1_000 / (double) elapsedMillis);
         // The added request makes the groups of an idle shard equal.
         requestCounts.forEach((entry, count) -> entry.weight = (double) (count + 1) / (meanCount + 1));

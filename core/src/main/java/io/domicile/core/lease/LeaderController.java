@@ -140,7 +140,8 @@ final class LeaderController {
 
     /** Returns whether this shard prefers not to take {@code group} from {@code leader} yet, although it has caught up. */
     boolean isPostponed(RaftGroup group, Peer leader) {
-        if (readiness.awaitsCatchUp(group) || LeaderPolicy.defersTo(monitor.getLocalLoad(), monitor.getPeerLoad(leader))) {
+        if (readiness.awaitsCatchUp(group)
+                || LeaderPolicy.defersTo(monitor.getLocalLoad(), monitor.getPeerLoad(leader))) {
             return true;
         }
         return needsRequest(group, leader.getRegion()) && !requestedGroups.contains(group);
@@ -162,12 +163,14 @@ final class LeaderController {
                 || groupLoads.hasShifts()
                 || local.isSlow()
                 || local.hasSlowCheckpoints();
-        Set<Reason> reasons =
-                nowMillis >= nextShedMillis ? EnumSet.allOf(Reason.class) : EnumSet.of(Reason.CHECKPOINTS, Reason.TAKEOVER);
+        Set<Reason> reasons = nowMillis >= nextShedMillis
+                ? EnumSet.allOf(Reason.class)
+                : EnumSet.of(Reason.CHECKPOINTS, Reason.TAKEOVER);
         List<Handover> handovers = List.of();
         if (mayHaveReason) {
-            List<LedGroup> ledGroups =
-                    groupLoads.getLedGroups().stream().map(this::describeLedGroup).toList();
+            List<LedGroup> ledGroups = groupLoads.getLedGroups().stream()
+                    .map(this::describeLedGroup)
+                    .toList();
             handovers = LeaderPolicy.planHandovers(createSnapshot(), ledGroups, reasons);
         }
         if (handovers.isEmpty() || handovers.getFirst().reason() != Reason.BALANCE) {
@@ -192,7 +195,8 @@ final class LeaderController {
         groupLoads.observeGroup(group);
         nextShedMillis = nowMillis + SHED_STEP_MILLIS;
         if (handover.reason() == Reason.QUEUE) {
-            if (nowMillis - lastShedMillis >= backoffMillis + RELAPSE_MILLIS && nowMillis - lastReturnMillis >= RELAPSE_MILLIS) {
+            if (nowMillis - lastShedMillis >= backoffMillis + RELAPSE_MILLIS
+                    && nowMillis - lastReturnMillis >= RELAPSE_MILLIS) {
                 backoffMillis = LeaderPolicy.MIN_BACKOFF_MILLIS;
             } else if (lastShedMillis != NEVER_MILLIS && lastReturnMillis > lastShedMillis) {
                 backoffMillis = Math.min(2 * backoffMillis, MAX_BACKOFF_MILLIS);
@@ -239,7 +243,11 @@ final class LeaderController {
             return;
         }
         LoadSnapshot snapshot = createSnapshot();
-        ReturnHistory history = new ReturnHistory(nowMillis - lastShedMillis, backoffMillis, nowMillis - lastReturnMillis);
+        ReturnHistory history = new ReturnHistory(
+                nowMillis - lastShedMillis,
+                backoffMillis,
+                nowMillis - lastReturnMillis,
+                groupLoads.getLedGroups().stream().anyMatch(group -> group.getHome() != localShard.getRegion()));
         for (AwayGroup away : LeaderPolicy.planReturns(snapshot, awayGroups, history)) {
             RaftGroup group = getGroup(away.id());
             requestedGroups.add(group);
@@ -283,7 +291,9 @@ final class LeaderController {
     private LedGroup describeLedGroup(RaftGroup group) {
         Leader leader = requireNonNull(group.getLeader());
         int previousNodeId = groupLoads.findPreviousLeader(group);
-        boolean isTakenOver = !leader.wasTransferred() && previousNodeId != GroupLoads.NO_NODE && !peers.get(previousNodeId).isHealthy();
+        boolean isTakenOver = !leader.wasTransferred()
+                && previousNodeId != GroupLoads.NO_NODE
+                && !peers.get(previousNodeId).isHealthy();
         long sinceUnclaimedMillis = clock.getNowMillis() - unclaimedTransferMillis;
         boolean skipsClaim = isTakenOver
                 && (sinceUnclaimedMillis < TAKEOVER_MILLIS || sinceUnclaimedMillis >= UNCLAIMED_INTERVAL_MILLIS);
@@ -292,7 +302,9 @@ final class LeaderController {
                 getGroupId(group),
                 groupLoads.getWeight(group),
                 isTakenOver,
-                voters.stream().map(voter -> peers.get(voter.nodeId()).getNodeId()).toList(),
+                voters.stream()
+                        .map(voter -> peers.get(voter.nodeId()).getNodeId())
+                        .toList(),
                 voters.stream()
                         .filter(voter -> leader.mayTransferTo(voter.id())
                                 || (skipsClaim && leader.mayTransferUnclaimed(voter.id()) && isProbablyReady(voter)))
@@ -303,7 +315,9 @@ final class LeaderController {
     /** A healthy node that leads a group of this shard has caught up and warmed up. */
     private boolean isProbablyReady(Replica voter) {
         Peer peer = peers.get(voter.nodeId());
-        return peer.isHealthy() && !peer.getLastReply().getReceivesBacklog() && groupLoads.leadsAnyGroup(voter.nodeId());
+        return peer.isHealthy()
+                && !peer.getLastReply().getReceivesBacklog()
+                && groupLoads.leadsAnyGroup(voter.nodeId());
     }
 
     private LoadSnapshot createSnapshot() {

@@ -70,13 +70,14 @@ final class LeaderPolicy {
     record Handover(LedGroup group, ShardLoad target, Reason reason, double predictedPercent) {}
 
     /**
-     * The times that pace the return of groups.
+     * What paces the return of groups.
      *
      * @param sinceShedMillis since the shard handed a group over because of its queue
      * @param backoffMillis how long it then takes none back
      * @param sinceReturnMillis since it last took one back
+     * @param leadsForeignGroup it leads a group of another region, whose home may wait for the same reason
      */
-    record ReturnHistory(long sinceShedMillis, long backoffMillis, long sinceReturnMillis) {}
+    record ReturnHistory(long sinceShedMillis, long backoffMillis, long sinceReturnMillis, boolean leadsForeignGroup) {}
 
     private final LoadSnapshot snapshot;
     private final ShardLoad local;
@@ -134,6 +135,7 @@ final class LeaderPolicy {
         return percent <= Math.max(MAX_TARGET_PERCENT, Math.min(forecast.predictPercent(leader), MAX_RETURN_PERCENT))
                 || (history.sinceReturnMillis() >= PROBE_MILLIS
                         && (history.backoffMillis() == MIN_BACKOFF_MILLIS
+                                || history.leadsForeignGroup()
                                 || history.sinceShedMillis() >= PROBE_BACKOFF_FACTOR * history.backoffMillis()));
     }
 
@@ -149,7 +151,8 @@ final class LeaderPolicy {
 
     /** Prefers a group that is away from its home anyway, then the least busy target, then the heaviest group. */
     private void addHandovers(Reason reason) {
-        int maxCount = reason == Reason.CHECKPOINTS || reason == Reason.TAKEOVER ? Integer.MAX_VALUE : snapshot.stepCount();
+        int maxCount =
+                reason == Reason.CHECKPOINTS || reason == Reason.TAKEOVER ? Integer.MAX_VALUE : snapshot.stepCount();
         ledGroups.sort(Comparator.comparing(this::isAtHome)
                 .thenComparingDouble(this::predictLowestTargetPercent)
                 .thenComparingDouble(group -> -group.weight()));

@@ -87,7 +87,8 @@ final class LoadMonitor {
                 localShard.getRegion(),
                 health.isHealthy(),
                 percent,
-                ShardLoad.estimateGroupCost(percent, ledWeight, groups.getGroups().size()),
+                ShardLoad.estimateGroupCost(
+                        percent, ledWeight, groups.getGroups().size()),
                 groupRequestRate,
                 queue.getMeanDelayMillis(),
                 slowness.isSlow(),

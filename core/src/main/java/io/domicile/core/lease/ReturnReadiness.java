@@ -69,7 +69,10 @@ final class ReturnReadiness {
         startMillis = Math.min(startMillis, nowMillis);
         boolean isBehind = groups.getActiveGroups().stream().anyMatch(ReturnReadiness::isBehind);
         catchUpStartMillis = isBehind ? Math.min(catchUpStartMillis, nowMillis) : NOT_WAITING;
-        if (isNewProcess && !isHostWarmingUp && sinceReturnMillis >= SETTLE_MILLIS && !groups.getGroups().isEmpty()) {
+        if (isNewProcess
+                && !isHostWarmingUp
+                && sinceReturnMillis >= SETTLE_MILLIS
+                && !groups.getGroups().isEmpty()) {
             isNewProcess = (isBehind || nowMillis - startMillis < MAX_RETURN_MILLIS)
                     && groups.getActiveGroups().stream()
                             .anyMatch(group -> group.getHome() == localShard.getRegion() && group.getLeader() == null);

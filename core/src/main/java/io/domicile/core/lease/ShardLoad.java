@@ -64,6 +64,7 @@ record ShardLoad(
 
     String describeLoad() {
         return "node id " + nodeId + " (utilization " + utilizationPercent + "%, " + Math.round(groupCostPercent)
-                + "% per group of " + groupRequestRate + " requests/s, queueing delay " + queueDelayMillis + " ms" + (isSlow ? ", slow)" : ")");
+                + "% per group of " + groupRequestRate + " requests/s, queueing delay " + queueDelayMillis + " ms"
+                + (isSlow ? ", slow)" : ")");
     }
 }

@@ -410,7 +410,8 @@ final class Replicator {
         if (!isPaced() || !mayReceive()) {
             return false;
         }
-        long sentBytes = sendEntries(pacer.grantBytes(clock.getNowMillis(), Math.max(1, retainedLog.estimateBytesAfter(nextIndex - 1))));
+        long sentBytes = sendEntries(
+                pacer.grantBytes(clock.getNowMillis(), Math.max(1, retainedLog.estimateBytesAfter(nextIndex - 1))));
         setProbing(probing);
         return sentBytes > 0;
     }

@@ -2,7 +2,6 @@ package io.domicile.core.replica;
 
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.HolderAdmission;
-import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.LocalNode;
 import io.domicile.core.raft.LogEntry;
 import io.domicile.core.raft.RaftEvent;

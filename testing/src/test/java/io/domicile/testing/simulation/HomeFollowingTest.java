@@ -85,7 +85,7 @@ class HomeFollowingTest {
         FaultScript.run(script -> {
             SimulatedNode home = FailbackTest.restartFirstRegion(script);
             FailbackTest.runUntilLeading(script, home, home, FaultScript.PARTITION_COUNT);
-            home.findShard(0).setUtilization(90);
+            script.cluster.listNodes(EU).forEach(node -> node.findShard(0).setLoad(100, 50));
 
             for (long endMillis = script.getNowMillis() + FOLLOW_MILLIS + 5_000; script.getNowMillis() < endMillis; ) {
                 script.startCall(findRemoteClient(script), script.createGet("key"));

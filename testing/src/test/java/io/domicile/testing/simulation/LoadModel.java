@@ -64,7 +64,8 @@ final class LoadModel {
             Request rehome = customer.createRequest()
                     .setRehome(Rehome.newBuilder().setHome(home))
                     .build();
-            assertThat(script.await(script.startUnrecordedCall(rehome)).hasPlacement()).isTrue();
+            assertThat(script.await(script.startUnrecordedCall(rehome)).hasPlacement())
+                    .isTrue();
             Operation.Builder get = Operation.newBuilder()
                     .setType(OperationType.OPERATION_TYPE_GET)
                     .setKey(ByteString.copyFromUtf8("key"));
@@ -103,7 +104,10 @@ final class LoadModel {
 
     /** Returns the longest queueing delay of any node since the previous call. */
     long pollMaxDelayMillis() {
-        double maxMillis = states.stream().mapToDouble(state -> state.maxBacklogMillis).max().orElseThrow();
+        double maxMillis = states.stream()
+                .mapToDouble(state -> state.maxBacklogMillis)
+                .max()
+                .orElseThrow();
         states.forEach(state -> state.maxBacklogMillis = state.backlogMillis);
         return Math.round(maxMillis);
     }
@@ -119,7 +123,8 @@ final class LoadModel {
     }
 
     boolean leadsGroup(int region, int partition, int home) {
-        return listLedGroups(region).stream().anyMatch(group -> group.getPartition() == partition && group.getHome() == home);
+        return listLedGroups(region).stream()
+                .anyMatch(group -> group.getPartition() == partition && group.getHome() == home);
     }
 
     private List<GroupStatus> listLedGroups(int region) {
