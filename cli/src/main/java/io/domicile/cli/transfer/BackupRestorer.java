@@ -134,7 +134,7 @@ public final class BackupRestorer {
         Context context = new Context(
                 runner,
                 reader,
-                new PartialRestoreCheck(reader, customerIds, console::printProgress),
+                new PartialRestoreCheck(reader, customerIds),
                 new RestoreGroup(random, acceptsPartialTransactions),
                 customerIds.size());
         List<Outcome> previews = runner.runSteps(
@@ -257,13 +257,11 @@ public final class BackupRestorer {
                     PartialRestoreCheck.listTransactions(client, customerId, audit, plan.isRefused() ? null : version);
             requireWholeTransactions(transactions);
             if (state.equals(PREVIEWED)) {
-                boolean isUnproven =
-                        !transactions.isEmpty() || audit.checkedVersion().isEmpty();
                 context.group.addCustomer(
                         customerId,
                         client.computeDigest(customerId),
                         audit.counterparts(),
-                        isUnproven && context.customerCount > 1);
+                        !transactions.isEmpty() && context.customerCount > 1);
             }
             try {
                 RestorePlan.Effect effect = step.runStep(plan, backup, version);

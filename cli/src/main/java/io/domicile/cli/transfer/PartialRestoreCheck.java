@@ -1,18 +1,19 @@
 package io.domicile.cli.transfer;
 
+import io.domicile.cli.console.CommandException;
 import io.domicile.client.CustomerChanges;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.ErrorCode;
 import io.domicile.core.backup.RestoreAudit;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.HybridTimes;
+import io.domicile.protocol.OldReleases;
 import io.domicile.protocol.wire.BackupCustomer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,14 +21,11 @@ import org.jspecify.annotations.Nullable;
 final class PartialRestoreCheck {
     private final BackupReader reader;
     private final Set<String> customerIds;
-    private final Consumer<String> progress;
     private final Map<String, RestoreAudit> auditsByJurisdiction = new ConcurrentHashMap<>();
-    private final AtomicBoolean hasWarned = new AtomicBoolean();
 
-    PartialRestoreCheck(BackupReader reader, Set<String> customerIds, Consumer<String> progress) {
+    PartialRestoreCheck(BackupReader reader, Set<String> customerIds) {
         this.reader = reader;
         this.customerIds = customerIds;
-        this.progress = progress;
     }
 
     /** Evaluates the writes that the backup has. {@code state} is the first part of the restored state. */
@@ -35,9 +33,11 @@ final class PartialRestoreCheck {
         RestoreAudit.Result result = auditsByJurisdiction
                 .computeIfAbsent(client.getJurisdiction(), _ -> reader.createAudit(client, computeDigests(client)))
                 .auditCustomer(state);
-        if (result.checkedVersion().isEmpty() && !hasWarned.getAndSet(true)) {
-            progress.accept(
-                    "warning: the backup agent runs release 0.4.0, so transactions across customers are not checked");
+        if (result.checkedVersion().isEmpty()) {
+            throw new CommandException(
+                    ErrorCode.UNAVAILABLE.getCodeName(),
+                    "the customer's transactions cannot be checked: either the backup has just dropped its state, or "
+                            + OldReleases.describeAgent());
         }
         return result;
     }
@@ -47,12 +47,12 @@ final class PartialRestoreCheck {
             DomicileClient client, String customerId, RestoreAudit.Result audit, @Nullable Long version) {
         List<String> transactions = new ArrayList<>(audit.transactions());
         RestoreAudit.Bounds bounds = audit.bounds();
-        if (version == null && audit.checkedVersion().isPresent() && bounds.restorePoint() < bounds.startTime()) {
+        if (version == null && bounds.restorePoint() < bounds.startTime()) {
             // The nodes list no changes of a refused customer.
             transactions.add("any transaction after " + HybridTimes.formatTime(bounds.restorePoint())
                     + ", which the backup lacks until its agent has caught up");
         }
-        long checkedVersion = audit.checkedVersion().orElse(Long.MAX_VALUE);
+        long checkedVersion = audit.checkedVersion().orElseThrow();
         while (version != null && checkedVersion < version && transactions.isEmpty()) {
             long afterVersion = checkedVersion;
             CustomerChanges page =

@@ -29,7 +29,7 @@ public final class RestoreAudit {
      * The result for one customer.
      *
      * @param transactions noun phrases, for at most {@link #MAX_FINDING_COUNT} transactions
-     * @param checkedVersion the backup lacks the customer's writes after it; empty if the agent is of release 0.4.0, and nothing is checked
+     * @param checkedVersion the backup lacks the customer's writes after it; empty if the agent has listed no parts
      * @param counterparts the other restored customers of the transactions that the restore undoes or brings back
      */
     public record Result(

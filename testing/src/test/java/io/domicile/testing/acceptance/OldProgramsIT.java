@@ -100,7 +100,7 @@ class OldProgramsIT {
     private static void waitForLogLine(String directory, String text) {
         ClusterExtension.waitUntil(
                 "a log in " + directory + " has '" + text + "'",
-                () -> Stream.of("server.log", "output.log")
+                () -> Stream.of("server.log", "backup.log")
                         .map(name -> Path.of(directory, name).toFile())
                         .anyMatch(file -> file.exists() && contentOf(file).contains(text)));
     }
