@@ -318,10 +318,7 @@ class BackupHistoryTest {
             script.write(EU, "payment", "skipped");
             long damagedTime = awaitNewRestorePoint(script, agent);
             assertThat(listValues(readNewest(script, agent))).doesNotContain("skipped");
-            agent.pageEditor = page -> page;
-            agent.stop(false);
-            agent.storeEditor = BackupHistoryTest::clearCheckedTimes;
-            agent.start();
+            upgradeAgent(agent);
             assertThat(agent.createReport().getUnprovenTime()).isGreaterThanOrEqualTo(damagedTime);
 
             script.waitUntil(() -> agent.createReport().getUnprovenTime()
@@ -412,6 +409,14 @@ class BackupHistoryTest {
         return customer.getRecordsList().stream()
                 .filter(record -> record.getKey().startsWith(SystemKeys.FIRST_RESULT))
                 .count();
+    }
+
+    /** Ends the edits of pages, and restarts {@code agent} on the state that one of release 0.4.0 leaves. */
+    static void upgradeAgent(SimulatedBackupAgent agent) {
+        agent.pageEditor = page -> page;
+        agent.stop(false);
+        agent.storeEditor = BackupHistoryTest::clearCheckedTimes;
+        agent.start();
     }
 
     private static void clearCheckedTimes(RecordStore store) {

@@ -340,7 +340,7 @@ class RestoreConsistencyTest {
                     .hasSize(2)
                     .allMatch(transaction -> transaction.contains("does not name"));
 
-            backups.getAgent(EU).pageEditor = page -> page;
+            BackupHistoryTest.upgradeAgent(backups.getAgent(EU));
             backups.script.waitUntil(() -> auditRestore(backups, time, transfers.payee, transfers.payer)
                     .isEmpty());
 
