@@ -110,6 +110,15 @@ final class PeerInbox {
         Partition partition = partitions.find(message.getPartition());
         if (body.hasReleaseRequest()) {
             holders.receiveReleaseRequest(from, body);
+        } else if (partition == null && body.hasErasureRequest()) {
+            moveDriver.receiveErasureRequest(
+                    new RemoteReplica(
+                            body.getPartition(),
+                            body.getToReplicaId(),
+                            body.getFromReplicaId(),
+                            from.getRegion(),
+                            from),
+                    body.getErasureRequest());
         } else if (partition != null && body.hasReleaseReply()) {
             holders.receiveRelease(
                     partition, body.getFromReplicaId(), from.getNodeId(), from.getDiskId(), body.getReleaseReply());

@@ -334,7 +334,8 @@ final class ShardComponents {
                 router,
                 border,
                 peers,
-                purger);
+                purger,
+                lifecycle);
     }
 
     private RecoveryCoordinator createRecoveryCoordinator(RandomGenerator random) {

@@ -293,7 +293,8 @@ public interface RecordStore extends AutoCloseable {
     /**
      * Removes the customers from {@code first} to {@code last} inclusive, headers too. None has an open import. The next
      * completed purge erases all their record data, of every generation and from earlier removals too. The digests may
-     * be used again at once, from any sequence and generation.
+     * be used again at once, from any sequence and generation. The purge erases a range of several digests beside later
+     * purges, and {@link #runAfterDeferredErasures} does not wait for that.
      */
     void removeCustomers(Digest first, Digest last);
 
@@ -331,8 +332,8 @@ public interface RecordStore extends AutoCloseable {
      * customer's when the call was made. That covers data written before a crash. It first makes durable the customers
      * that were removed or whose generation has risen, but no others. It may overlap a checkpoint.
      *
-     * @param onPartlyErased receives the large customers that remain, once all others of this call are erased. It runs
-     *     before {@code onErased}, and the next purge may start from then on.
+     * @param onPartlyErased receives the large customers that remain, once all others of this call are erased,
+     *     except removed ranges. It runs before {@code onErased}, and the next purge may start from then on.
      */
     void purge(Consumer<Set<Digest>> onPartlyErased, Runnable onErased);
 

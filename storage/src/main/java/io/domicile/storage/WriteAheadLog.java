@@ -3,6 +3,7 @@ package io.domicile.storage;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.Slice;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -22,10 +23,10 @@ public interface WriteAheadLog extends AutoCloseable {
     void replay(Consumer<ByteString> consumer);
 
     /**
-     * Returns, once, the owners of all contents that the open found, truncated ones included. It returns nothing if
+     * Returns, once, the owners of all contents that the open found, truncated ones included, with repetitions. It returns nothing if
      * they are too many to list, or have an older format. Then only {@link #truncateAndErase} covers those contents.
      */
-    Optional<Set<ContentsOwner>> takeRecoveredOwners();
+    Optional<List<ContentsOwner>> takeRecoveredOwners();
 
     /**
      * Returns whether durable records are missing, as opposed to a torn tail. Replay yields the intact prefix. It stays

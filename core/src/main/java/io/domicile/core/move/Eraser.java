@@ -6,6 +6,7 @@ import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.replica.Partition;
 import io.domicile.core.replica.Partitions;
 import io.domicile.core.replica.Purger;
+import io.domicile.core.replica.ReplicaLifecycle;
 import io.domicile.core.runtime.BackgroundSigner;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -33,13 +34,23 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A holder's side of erasure. Once it has applied a move's decision, it purges its files, waits until every residence
  * confirmation that it gave has expired and no slow link holds an earlier message, and signs a statement. It keeps no durable state: after a restart the leader
  * asks again. A purge removes only what tombstones cover, so a late request cannot harm a customer who has come back.
+ *
+ * <p>A replica that has left the map gets no decision. Once it is dropped, it erases the customer entirely, and signs after the same waits.
  */
 final class Eraser {
+    private static final Logger LOG = LoggerFactory.getLogger(Eraser.class);
+
+    /** A statement that takes this long after its request is logged, at most once per {@link #LOG_INTERVAL_MILLIS}. */
+    private static final long SLOW_STATEMENT_MILLIS = 4_000;
+
+    private static final long LOG_INTERVAL_MILLIS = 10_000;
 
     /** A replica that has not applied the decision after this time copies the customer's tombstone. A purge leaves none, and waits for the log. */
     private static final long COPY_DELAY_MILLIS = 300;
@@ -49,7 +60,11 @@ final class Eraser {
     private static final int MAX_JOBS = 20_000;
     private static final int MAX_STATEMENTS_PER_TICK = 48;
 
+    /** The statement of a dropped replica does not cover a later one on the same disk. */
+    private record JobKey(int replicaId, ErasureRequest request) {}
+
     private static final class Job {
+        final JobKey key;
         final ErasureRequest request;
 
         /** Null for this shard. */
@@ -61,14 +76,18 @@ final class Eraser {
 
         int copyRequestCount;
 
-        /** When this replica was found to have applied the decision. */
+        /** When this replica was found to have applied the decision, or to be dropped. */
         long startMillis;
+
+        long requestMillis;
+        long purgedMillis;
 
         @Nullable
         ErasureReply reply;
 
-        Job(ErasureRequest request, long deadlineMillis) {
-            this.request = request;
+        Job(JobKey key, long deadlineMillis) {
+            this.key = key;
+            request = key.request;
             this.deadlineMillis = deadlineMillis;
         }
 
@@ -86,9 +105,10 @@ final class Eraser {
     private final Partitions partitions;
     private final Customers customers;
     private final Purger purger;
+    private final ReplicaLifecycle lifecycle;
     private final Consumer<ErasureReply> localRequester;
     private final HeaderView header = new HeaderView();
-    private final Map<ErasureRequest, Job> jobs = new HashMap<>();
+    private final Map<JobKey, Job> jobs = new HashMap<>();
 
     /** The latest started job of each customer's purges. */
     private final Map<Digest, Job> purgeJobs = new HashMap<>();
@@ -101,6 +121,8 @@ final class Eraser {
     /** How many leading jobs of {@link #awaitingDecision} the current pass has yet to check. */
     private int uncheckedJobCount;
 
+    private long nextLogMillis;
+
     Eraser(
             LocalShard localShard,
             LocalClock clock,
@@ -112,6 +134,7 @@ final class Eraser {
             Partitions partitions,
             Customers customers,
             Purger purger,
+            ReplicaLifecycle lifecycle,
             Consumer<ErasureReply> localRequester) {
         this.localShard = localShard;
         this.clock = clock;
@@ -122,20 +145,23 @@ final class Eraser {
         this.partitions = partitions;
         this.customers = customers;
         this.purger = purger;
+        this.lifecycle = lifecycle;
         this.localRequester = localRequester;
         // In the class of the moves, it would get one step per round of all their tasks.
         decisionCheckTask = scheduler.createTask(WorkClass.STORE_MAINTENANCE, this::checkNextDecision);
     }
 
-    /** Answers {@code requester}, or this shard if it is null, once the statement is signed or cannot be. */
-    void receiveRequest(@Nullable RemoteReplica requester, ErasureRequest request) {
-        Job job = jobs.get(request);
+    /** Answers {@code requester}, or this shard if it is null, once the statement of the local replica {@code replicaId} is signed or cannot be. */
+    void receiveRequest(@Nullable RemoteReplica requester, int replicaId, ErasureRequest request) {
+        JobKey key = new JobKey(replicaId, request);
+        Job job = jobs.get(key);
         if (job == null) {
             if (jobs.size() >= MAX_JOBS) {
                 return;
             }
-            job = new Job(request, clock.getNowMillis() + COPY_DELAY_MILLIS);
-            jobs.put(request, job);
+            job = new Job(key, clock.getNowMillis() + COPY_DELAY_MILLIS);
+            job.requestMillis = clock.getNowMillis();
+            jobs.put(key, job);
             awaitingDecision.add(job);
         }
         job.requester = requester;
@@ -157,7 +183,7 @@ final class Eraser {
         }
         for (int count = 0; count < 2 * MAX_STATEMENTS_PER_TICK && isDue(finished.peek(), nowMillis); count++) {
             Job job = finished.remove();
-            jobs.remove(job.request);
+            jobs.remove(job.key);
             purgeJobs.remove(job.getDigest(), job);
         }
     }
@@ -186,22 +212,25 @@ final class Eraser {
         CustomerPosition position = job.request.getCustomer();
         long sequence = position.getSequence();
         customers.readHeader(position.getDigestHigh(), position.getDigestLow(), header);
-        if (header.getSequence() >= sequence) {
-            job.startMillis = nowMillis;
-            job.deadlineMillis = nowMillis + Limits.RESIDENCE_EXPIRY_MILLIS;
+        boolean hasDecision = header.getSequence() >= sequence;
+        if (hasDecision) {
             if (job.request.getPurge()) {
                 purgeJobs.put(job.getDigest(), job);
             }
-            purger.requestPurge(job.getDigest(), () -> purged.add(job));
+            purger.requestPurge(job.getDigest(), () -> finishPurge(job));
+        }
+        if (hasDecision || lifecycle.tryEraseCustomer(job.getDigest(), job.key.replicaId, () -> finishPurge(job))) {
+            job.startMillis = nowMillis;
+            job.deadlineMillis = nowMillis + Limits.RESIDENCE_EXPIRY_MILLIS;
             return true;
         }
         if (nowMillis >= job.deadlineMillis) {
-            Partition partition = partitions.find(job.getDigest());
-            if (partition == null || job.copyRequestCount++ == MAX_COPY_REQUESTS) {
-                jobs.remove(job.request);
+            if (job.copyRequestCount++ == MAX_COPY_REQUESTS) {
+                jobs.remove(job.key);
                 return true;
             }
-            if (!job.request.getPurge()) {
+            Partition partition = partitions.find(job.getDigest());
+            if (partition != null && !job.request.getPurge()) {
                 partition.requestTombstone(job.getDigest(), sequence);
             }
             job.deadlineMillis = nowMillis + COPY_DELAY_MILLIS;
@@ -209,7 +238,26 @@ final class Eraser {
         return false;
     }
 
+    private void finishPurge(Job job) {
+        job.purgedMillis = clock.getNowMillis();
+        purged.add(job);
+    }
+
+    private void logIfSlow(Job job) {
+        long nowMillis = clock.getNowMillis();
+        if (nowMillis - job.requestMillis >= SLOW_STATEMENT_MILLIS && nowMillis >= nextLogMillis) {
+            nextLogMillis = nowMillis + LOG_INTERVAL_MILLIS;
+            LOG.info(
+                    "{}: an erasure waited {} ms for its decision, {} ms for the purge, and {} ms for the residence window and pending frames",
+                    localShard,
+                    job.startMillis - job.requestMillis,
+                    job.purgedMillis - job.startMillis,
+                    nowMillis - job.purgedMillis);
+        }
+    }
+
     private void signStatement(Job job) {
+        logIfSlow(job);
         ErasureStatement statement = Statements.createStatement(
                 localShard.getTopology().clusterId(),
                 localShard.getNodeName(),

@@ -10,6 +10,7 @@ import io.domicile.core.raft.Leader;
 import io.domicile.core.replica.Partition;
 import io.domicile.core.replica.Partitions;
 import io.domicile.core.replica.Purger;
+import io.domicile.core.replica.ReplicaLifecycle;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.routing.Router;
 import io.domicile.core.runtime.BackgroundSigner;
@@ -132,6 +133,7 @@ public final class MoveDriver {
 
     private final LoopScheduler.Task resumeTask;
     private long progressCount;
+    private long holderChangeCount;
     private int streamCount;
     private boolean hasDeferredAnnouncements;
     private long nextAnnouncementPageMillis;
@@ -154,7 +156,8 @@ public final class MoveDriver {
             Router router,
             Border border,
             Peers peers,
-            Purger purger) {
+            Purger purger,
+            ReplicaLifecycle lifecycle) {
         this.localShard = localShard;
         this.settings = settings;
         this.clock = clock;
@@ -179,6 +182,7 @@ public final class MoveDriver {
                 partitions,
                 customers,
                 purger,
+                lifecycle,
                 this::receiveOwnStatement);
         backupInbox = new BackupInbox(localShard, clock, incarnations, customers, this::receiveBackupStatement);
         settlementFactory =
@@ -242,7 +246,7 @@ public final class MoveDriver {
         return settlement == null || !settlement.isDestinationCovered();
     }
 
-    /** Looks for unfinished moves in a partition in which this shard has gained a leadership. */
+    /** Looks for unfinished moves in a partition in which this shard has gained a leadership, or whose holders may have changed. */
     public void resume(Partition partition) {
         resumeCursors.put(partition.getIndex(), localShard.getTopology().getFirstDigest(partition.getIndex()));
         resumeTask.wakeTask();
@@ -260,7 +264,9 @@ public final class MoveDriver {
             Leader leader = findLeader(digest);
             if (ErasureAnnouncement.isOnlyStep(header.getPlacement())) {
                 hasDeferredAnnouncements = true;
-            } else if (progress == null || !Objects.equals(progress.leader, leader)) {
+            } else if (progress == null
+                    || !Objects.equals(progress.leader, leader)
+                    || !progress.settlements.isEmpty()) {
                 wakeCustomer(digest);
             }
         }
@@ -281,7 +287,7 @@ public final class MoveDriver {
     }
 
     public void receiveErasureRequest(RemoteReplica from, ErasureRequest request) {
-        eraser.receiveRequest(from, request);
+        eraser.receiveRequest(from, from.localId(), request);
     }
 
     public void receiveStatement(int replicaId, int nodeId, long diskId, ErasureReply reply) {
@@ -376,6 +382,12 @@ public final class MoveDriver {
 
     public void tick() {
         eraser.tick();
+        if (holderChangeCount != partitions.getHolderChangeCount()) {
+            holderChangeCount = partitions.getHolderChangeCount();
+            if (!movingCustomers.isEmpty()) {
+                partitions.getActive().forEach(this::resume);
+            }
+        }
         backupInbox.publishRestorePoint();
         transferLimit.recordTick(clock.getNowMillis());
         slotsByDestination

@@ -3,8 +3,8 @@ package io.domicile.core.move;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.merge.Positions;
+import io.domicile.core.peer.Peer;
 import io.domicile.core.peer.Peers;
-import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.raft.HolderSet;
 import io.domicile.core.replica.BackupHolders;
 import io.domicile.core.replica.HolderRegistry;
@@ -94,6 +94,7 @@ final class Settlement {
     private long nextHolderRequestMillis;
     private boolean isDestinationCovered;
     private boolean hasDeferredBackup;
+    private int requestedHolderCount;
     private long nextRetirementQueryMillis;
 
     Settlement(
@@ -178,7 +179,10 @@ final class Settlement {
             nextDecisionMillis = nowMillis + computePollMillis(nowMillis);
         }
         List<Holder> missingHolders = listMissingHolders(customer, move);
-        if (!missingHolders.isEmpty() && nowMillis >= nextHolderRequestMillis) {
+        // A new holder needs a residence window of its own, which should overlap that of the others.
+        int holderCount = getHolders(customer).size();
+        if (!missingHolders.isEmpty() && (nowMillis >= nextHolderRequestMillis || holderCount > requestedHolderCount)) {
+            requestedHolderCount = holderCount;
             boolean hasAskedAll = true;
             for (Holder holder : missingHolders) {
                 boolean isDeferred = mustKeepCustomer(holder, move);
@@ -197,7 +201,6 @@ final class Settlement {
                 && unretiredJurisdictions.isEmpty()
                 && !awaitsDestination
                 && listEarlierMoves(customer, move).isEmpty()
-                && !customer.getLeader().isChangingHolders()
                 && awaitedWitnesses.isEmpty()
                 && knowsAllHolders(customer)
                 && customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
@@ -248,6 +251,12 @@ final class Settlement {
                         (duplicateJurisdictions.contains(name) ? "duplicate in " : "lost disks of ") + name));
         listEarlierMoves(customer, move)
                 .forEach(attempt -> obstacles.add(new MoveId(customer.getDigest(), attempt).toString()));
+        if (!knowsAllHolders(customer)) {
+            obstacles.add("list of holders");
+        }
+        if (!customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
+            obstacles.add("disk space");
+        }
         return obstacles;
     }
 
@@ -370,18 +379,25 @@ final class Settlement {
         if (holder.getDiskId() != getCurrentDiskId(holder)) {
             return false;
         }
-        // A holder that has left the partition is not asked: it is released as a whole.
-        if (holder.getReplicaId() == customer.getGroup().getReplicaId()) {
-            eraser.receiveRequest(null, request);
-            return true;
-        }
-        for (RemoteReplica replica : customer.getPartition().listRemoteReplicas(customer.getGroup())) {
-            if (replica.id() == holder.getReplicaId() && replica.isReachable()) {
-                replica.send(PeerMessage.newBuilder().setErasureRequest(request));
-                return true;
+        if (holder.getNodeId() == localShard.getNodeId()) {
+            // A former replica on this disk was erased before the present one opened, and is released.
+            boolean isPresentReplica =
+                    holder.getReplicaId() == customer.getGroup().getReplicaId();
+            if (isPresentReplica) {
+                eraser.receiveRequest(null, holder.getReplicaId(), request);
             }
+            return isPresentReplica;
         }
-        return false;
+        Peer peer = peers.get(holder.getNodeId());
+        if (!peer.isReachable()) {
+            return false;
+        }
+        // The replica may have left the map. Release 0.5.0 then ignores the request, and its release ends the wait.
+        customer.getPartition()
+                .getReplicas()
+                .resolve(holder.getReplicaId(), peer, peer.getRegion())
+                .send(PeerMessage.newBuilder().setErasureRequest(request));
+        return true;
     }
 
     /** Returns false until the receipt is signed. */
@@ -483,7 +499,9 @@ final class Settlement {
                 return false;
             }
         }
-        return HolderRegistry.listMissingOriginals(peers, customer.getGroup()).isEmpty()
+        return !customer.getLeader().isChangingHolders()
+                && HolderRegistry.listMissingOriginals(peers, customer.getGroup())
+                        .isEmpty()
                 && BackupHolders.listChanges(localShard.getJurisdiction(), customer.getGroup())
                         .isEmpty();
     }

@@ -33,6 +33,8 @@ public final class Partitions implements HostedGroups {
     private @Nullable List<HolderDisk> holderDisks;
     private @Nullable List<Peer> listedPeers;
 
+    private long holderChangeCount;
+
     public Partitions(LocalShard localShard, RecordStore store) {
         this.localShard = localShard;
         prefetcher = new EntryPrefetcher(store);
@@ -72,6 +74,11 @@ public final class Partitions implements HostedGroups {
 
     ActivePartitions getActivity() {
         return activity;
+    }
+
+    /** Rises with each change of a holder set. */
+    public long getHolderChangeCount() {
+        return holderChangeCount;
     }
 
     /** Lists the distinct disks of nodes, and their states, in the committed holder sets. */
@@ -213,7 +220,12 @@ public final class Partitions implements HostedGroups {
         partitions.add(partition);
         groups.addAll(partition.getGroups());
         activity.addPartition(partition);
-        partition.getGroups().forEach(group -> group.addHolderListener(() -> holderDisks = null));
+        partition
+                .getGroups()
+                .forEach(group -> group.addHolderListener(() -> {
+                    holderDisks = null;
+                    holderChangeCount++;
+                }));
         partition.getReplicas().setRefreshListener(this::recordLayoutChange);
         recordLayoutChange();
     }

@@ -6,8 +6,9 @@ import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Residence;
+import io.domicile.storage.ContentsOwners;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
 import io.domicile.storage.WriteAheadLog.ContentsOwner;
@@ -24,13 +25,16 @@ import java.util.TreeMap;
  * they cover, and then the log overwrites the same customers' contents. Replay skips those entries, since the store is
  * past them.
  *
- * <p>Both <em>defer</em> a customer of whom they hold much data, and erase it beside the following purges. So a large or
- * busy customer delays no other customer's erasure.
+ * <p>Both <em>defer</em> a customer of whom they hold much data, and erase it beside the following purges. The store
+ * defers a removed partition too. So neither a large or busy customer nor a drain delays another customer's erasure.
  */
 public final class Purger {
     private static final int MAX_RAISED_GENERATIONS = 10_000;
     private static final int STEP_OWNER_COUNT = 64;
     private static final int STEP_WAITER_COUNT = 64;
+
+    /** Generations are unsigned. */
+    private static final int ALL_GENERATIONS = -1;
 
     /** Erasures in the log are slow if this many in a row have taken {@link #SLOW_ERASURE_MILLIS}, without their deferred part. */
     private static final int SLOW_ERASURE_COUNT = 5;
@@ -63,6 +67,7 @@ public final class Purger {
     private final RecordStore store;
     private final Checkpointer checkpointer;
     private final BacklogReader backlogReader;
+    private final HeaderView header = new HeaderView();
 
     /** In the order of their start. */
     private final ArrayDeque<Purge> incompletePurges = new ArrayDeque<>();
@@ -70,7 +75,9 @@ public final class Purger {
     private Purge nextPurge = new Purge();
 
     /** Owners of contents in the log at the start, who are neither present in the store nor covered by a tombstone. */
-    private final ArrayList<ContentsOwner> unknownOwners = new ArrayList<>();
+    private List<ContentsOwner> unknownOwners = new ContentsOwners();
+
+    private int matchedOwnerCount;
 
     private boolean hasOrphanedContents;
 
@@ -101,7 +108,7 @@ public final class Purger {
         this.store = store;
         this.checkpointer = checkpointer;
 
-        Optional<Set<ContentsOwner>> owners = log.takeRecoveredOwners();
+        Optional<List<ContentsOwner>> owners = log.takeRecoveredOwners();
         needsCheckpoint = owners.isEmpty() || log.isDamaged() || store.isDamaged();
         if (!needsCheckpoint) {
             for (ContentsOwner owner : owners.orElseThrow()) {
@@ -131,6 +138,15 @@ public final class Purger {
     public void requestPurge(Digest digest, Runnable onErased) {
         requestPurge();
         nextPurge.customerWaiters.add(new Waiter(digest, () -> backlogReader.runAfterPresentReads(onErased)));
+    }
+
+    /**
+     * Runs {@code onErased} once no file holds contents of a customer whom the store has just removed. The end of its replica
+     * is durable in the log, and no new one opens until then.
+     */
+    void requestPurgeOfRemoved(Digest digest, Runnable onErased) {
+        noteGeneration(digest, ALL_GENERATIONS);
+        requestPurge(digest, onErased);
     }
 
     /**
@@ -178,13 +194,13 @@ public final class Purger {
     }
 
     private boolean matchNextOwners() {
-        for (int count = 0; count < STEP_OWNER_COUNT && !unknownOwners.isEmpty(); count++) {
-            hasOrphanedContents |= !tryMatchOwner(unknownOwners.removeLast());
+        for (int count = 0; count < STEP_OWNER_COUNT && matchedOwnerCount < unknownOwners.size(); count++) {
+            hasOrphanedContents |= !tryMatchOwner(unknownOwners.get(matchedOwnerCount++));
         }
-        if (!unknownOwners.isEmpty()) {
+        if (matchedOwnerCount < unknownOwners.size()) {
             return true;
         }
-        unknownOwners.trimToSize();
+        unknownOwners = List.of();
         if (hasOrphanedContents) {
             // No replayed entry has introduced their owner, so a crash may have interrupted a full purge.
             requestFullPurge(Digest.MIN, Digest.MAX, () -> {});
@@ -194,13 +210,14 @@ public final class Purger {
 
     /** Returns whether {@code owner} is present, or covered by a tombstone. It adds the latter to the next purge. */
     private boolean tryMatchOwner(ContentsOwner owner) {
-        CustomerHeader header = store.getHeader(owner.digest());
-        if (header != null && header.getGeneration() > owner.generation()) {
+        if (!store.readHeader(owner.digest().high(), owner.digest().low(), header)) {
+            return false;
+        }
+        if (header.getGeneration() > owner.generation()) {
             noteGeneration(owner.digest(), header.getGeneration());
             return true;
         }
-        return header != null
-                && header.getGeneration() == owner.generation()
+        return header.getGeneration() == owner.generation()
                 && header.getPlacement().getResidence() != Residence.RESIDENCE_ABSENT;
     }
 

@@ -72,6 +72,12 @@ public final class ReplicaLifecycle {
     /** What waits for each partition's purge without a checkpoint. That would also erase the log entries of a new replica. */
     private final Map<Integer, List<Runnable>> rangePurgeWaiters = new HashMap<>();
 
+    /** The running calls of {@link #tryEraseCustomer}, by partition. They would erase the log entries of a new replica too. */
+    private final Map<Integer, Integer> customerErasureCounts = new HashMap<>();
+
+    /** The erased partitions whose new replica waits for {@link #customerErasureCounts}. */
+    private final Set<Integer> openingPartitions = new HashSet<>();
+
     private final Set<Release> pendingRangeReleases = new HashSet<>();
     private long lastRemovalMillis = Integer.MIN_VALUE;
     private boolean mapConfirmed;
@@ -232,9 +238,7 @@ public final class ReplicaLifecycle {
      */
     public void release(int index, int replicaId, int requesterNodeId, Consumer<Signed> onReleased) {
         Release release = new Release(index, replicaId, requesterNodeId);
-        if (!ReplicaSet.hasLeftMap(localShard, index, replicaId)
-                || mayBeInLaterMap(index, replicaId)
-                || retainsData(index)
+        if (!isDropped(index, replicaId)
                 || network.hasPendingMessages(clock.getNowMillis() - lastRemovalMillis)
                 || clock.getNowMillis() < lastRemovalMillis + Limits.RESIDENCE_EXPIRY_MILLIS) {
             return;
@@ -258,6 +262,41 @@ public final class ReplicaLifecycle {
                 signRelease(release, onReleased);
             });
         }
+    }
+
+    /**
+     * Erases one customer ahead of the rest of its partition, and then runs {@code onErased}. Returns false unless the replica
+     * {@code replicaId} has left, its erasure has durably begun, and no other one is open. It then needs no tombstone, since
+     * it never stores or serves the customer again.
+     */
+    public boolean tryEraseCustomer(Digest digest, int replicaId, Runnable onErased) {
+        int index = localShard.getTopology().getPartition(digest);
+        if (!partitions.belongsToShard(index)
+                || partitions.find(index) != null
+                || !isDropped(index, replicaId)
+                || openingPartitions.contains(index)) {
+            return false;
+        }
+        customerErasureCounts.merge(index, 1, Integer::sum);
+        customers.removeRange(digest, digest);
+        purger.requestPurgeOfRemoved(digest, () -> finishCustomerErasure(index, onErased));
+        return true;
+    }
+
+    private void finishCustomerErasure(int index, Runnable onErased) {
+        counters.count(Counter.DEPARTED_CUSTOMERS_ERASED);
+        customerErasureCounts.computeIfPresent(index, (_, count) -> count == 1 ? null : count - 1);
+        onErased.run();
+        if (openingPartitions.remove(index)) {
+            finishErasure(index);
+        }
+    }
+
+    /** Returns whether the replica has left for good, and no restart can open its data again. */
+    private boolean isDropped(int index, int replicaId) {
+        return ReplicaSet.hasLeftMap(localShard, index, replicaId)
+                && !mayBeInLaterMap(index, replicaId)
+                && !retainsData(index);
     }
 
     private void signRelease(Release release, Consumer<Signed> onReleased) {
@@ -366,8 +405,12 @@ public final class ReplicaLifecycle {
     }
 
     private void finishErasure(int index) {
-        erasingPartitions.remove(index);
         Topology.Replica assigned = findAssigned(index);
+        if (assigned != null && customerErasureCounts.containsKey(index)) {
+            openingPartitions.add(index);
+            return;
+        }
+        erasingPartitions.remove(index);
         if (assigned != null) {
             LOG.info("{}: starts to build a replica of partition {}", localShard, index);
             counters.count(Counter.REPLICAS_CREATED);

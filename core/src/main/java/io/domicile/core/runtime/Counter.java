@@ -109,6 +109,8 @@ public enum Counter {
     OBSOLETE_MESSAGES,
     REPLICAS_CREATED,
     REPLICAS_DROPPED,
+    /** Customers that a dropped replica has erased ahead of its partition, for a statement. */
+    DEPARTED_CUSTOMERS_ERASED,
     REPLICAS_RENUMBERED,
     MEMBERSHIP_CHANGES,
     MERGES_STARTED,

@@ -178,7 +178,12 @@ final class IndexLoader {
     private void loadExtent(Customer customer, long address) {
         if (!Runs.containsAddress(customer.extents, address)) {
             customer.deadExtents = Runs.concatenate(customer.deadExtents, new long[] {address});
-            if (mayAwaitErasure(customer)) {
+            if (!mayAwaitErasure(customer)) {
+                return;
+            }
+            if (customer.wasEverRemoved() && !customer.isPresent()) {
+                storage.erasures().addRemovedCustomer(customer);
+            } else {
                 storage.erasures().addCustomer(customer);
             }
         }

@@ -40,6 +40,7 @@ import io.domicile.storage.segment.job.Flusher;
 import io.domicile.storage.segment.job.ImportWriter;
 import io.domicile.storage.segment.job.Merger;
 import io.domicile.storage.segment.job.Pipeline;
+import io.domicile.storage.segment.job.RangeEraser;
 import io.domicile.storage.segment.job.SegmentVerifier;
 import io.domicile.storage.segment.job.SpareAllocator;
 import io.domicile.storage.segment.job.Spiller;
@@ -120,7 +121,8 @@ public final class SegmentStore implements RecordStore {
         checkpointer = new CheckpointJob(BackgroundWork.CHECKPOINT, storage, flusher, spiller, cleaner);
         purger = new CheckpointJob(BackgroundWork.PURGE, storage, flusher, spiller, cleaner);
         importWriter = new ImportWriter(storage, flusher, cleaner);
-        deferredEraser = new DeferredEraser(storage);
+        RangeEraser rangeEraser = new RangeEraser(storage, flusher, spiller, cleaner);
+        deferredEraser = new DeferredEraser(storage, rangeEraser);
         spareAllocator = new SpareAllocator(storage, index);
         pipeline = new Pipeline(
                 disk.openQueue("store"),
@@ -135,6 +137,7 @@ public final class SegmentStore implements RecordStore {
                         cleaner,
                         purger,
                         deferredEraser,
+                        rangeEraser,
                         merger,
                         verifier,
                         spareAllocator));
@@ -514,8 +517,11 @@ public final class SegmentStore implements RecordStore {
                 eraser,
                 () -> {},
                 () -> runAfterBackgroundReads(() -> {
-                    purge.onErased().run();
-                    deferredEraser.addPurge(eraser.getDeferredErasures(), headId, onPartlyErased, onErased);
+                    deferredEraser.addPurge(
+                            eraser.getDeferredErasures(), purge.removedCustomers(), headId, onPartlyErased, () -> {
+                                purge.onErased().run();
+                                onErased.run();
+                            });
                     pipeline.startNextStep();
                 }));
     }

@@ -1,22 +1,22 @@
 package io.domicile.storage.wal;
 
 import com.google.protobuf.ByteString;
+import io.domicile.storage.ContentsOwners;
 import io.domicile.storage.WriteAheadLog.ContentsOwner;
 import java.util.ArrayDeque;
-import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** What an open has read of one stream. It is kept until the shard takes it, so that the log is read only once. */
 final class RecoveredStream {
-    /** Bounds the memory of a start. */
-    private static final int MAX_OWNER_COUNT = 500_000;
+    /** Bounds the memory of a start, and exceeds the entries of a full log. Beyond it, the first purge needs a checkpoint. */
+    private static final int MAX_OWNER_COUNT = 4_000_000;
 
     private Queue<ByteString> records = new ArrayDeque<>();
-    private @Nullable Set<ContentsOwner> owners = new LinkedHashSet<>();
+    private @Nullable List<ContentsOwner> owners = new ContentsOwners();
     private long recordBytes;
 
     void addRecord(ByteString record) {
@@ -41,7 +41,11 @@ final class RecoveredStream {
     }
 
     void addOwner(ContentsOwner owner) {
-        if (owners != null && owners.add(owner) && owners.size() > MAX_OWNER_COUNT) {
+        if (owners == null || (!owners.isEmpty() && owners.getLast().equals(owner))) {
+            return;
+        }
+        owners.add(owner);
+        if (owners.size() > MAX_OWNER_COUNT) {
             discardOwners();
         }
     }
@@ -50,8 +54,8 @@ final class RecoveredStream {
         owners = null;
     }
 
-    Optional<Set<ContentsOwner>> takeOwners() {
-        Optional<Set<ContentsOwner>> result = Optional.ofNullable(owners);
+    Optional<List<ContentsOwner>> takeOwners() {
+        Optional<List<ContentsOwner>> result = Optional.ofNullable(owners);
         discardOwners();
         return result;
     }

@@ -11,6 +11,7 @@ import io.domicile.storage.disk.Disk;
 import io.domicile.storage.schedule.BackgroundWork;
 import io.domicile.storage.schedule.ErasureQueue;
 import io.domicile.storage.schedule.Scheduler;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Objects;
@@ -120,7 +121,7 @@ public final class SegmentedLog implements WriteAheadLog {
     }
 
     @Override
-    public Optional<Set<ContentsOwner>> takeRecoveredOwners() {
+    public Optional<List<ContentsOwner>> takeRecoveredOwners() {
         return recovered.takeOwners();
     }
 

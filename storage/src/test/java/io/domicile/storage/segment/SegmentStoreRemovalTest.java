@@ -20,6 +20,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -76,6 +77,77 @@ class SegmentStoreRemovalTest {
         }));
 
         assertThat(readRecords(store, createDigest(CUSTOMER_COUNT))).isEqualTo(createRecords(2));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, false", "false, true", "true, false", "true, true"})
+    void customerIsErasedAheadOfRemovedRange(boolean isInRange, boolean restarts) {
+        Digest last = new Digest(Long.MAX_VALUE, 0);
+        Digest single = new Digest(isInRange ? last.high() - 1 : last.high() + 1, 0);
+        listDigests(last, true).forEach(digest -> writeCustomer(digest, 1));
+        writeCustomer(single, 2);
+        simulation.awaitCallback(store::checkpoint);
+        store.removeCustomers(Digest.MIN, last);
+        if (restarts) {
+            simulation.awaitCallback(store::checkpoint);
+            store = simulation.reopenAfterCrash();
+        }
+        AtomicBoolean isRangeErased = new AtomicBoolean();
+        simulation.awaitCallback(
+                onPartlyErased -> store.purge(_ -> onPartlyErased.run(), () -> isRangeErased.set(true)));
+
+        if (isInRange) {
+            store.removeCustomers(single, single);
+        } else {
+            store.apply(single, createHeader(3, 1), true, List.of());
+        }
+        simulation.awaitCallback(
+                onErased -> store.purge(_ -> store.runAfterDeferredErasures(single, onErased), () -> {}));
+
+        assertThat(containsValue(2)).isFalse();
+        assertThat(containsValue(1)).as("the range still has contents").isTrue();
+        assertThat(isRangeErased).isFalse();
+        simulation.scheduler.runUntil(isRangeErased::get);
+        assertThat(containsValue(1)).isFalse();
+    }
+
+    /** The other customers' checkpoints make the cleaner reuse files and slots that the range's extents are in. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void rangeIsErasedWhileItsSegmentsAreReused(int seed) {
+        simulation = new SimulatedStore(seed, SETTINGS);
+        store = simulation.openStore();
+        SplittableRandom random = new SplittableRandom(seed);
+        Digest last = new Digest(Long.MAX_VALUE + random.nextLong(Long.MAX_VALUE / 2), 0);
+        IntStream.range(0, CUSTOMER_COUNT)
+                .mapToObj(TestRecords::createDigest)
+                .forEach(digest -> writeCustomer(digest, digest.compareTo(last) <= 0 ? 1 : 2));
+        simulation.awaitCallback(store::checkpoint);
+        store.removeCustomers(Digest.MIN, last);
+        expectedSequences.headMap(last, true).clear();
+        List<Digest> others = listDigests(last, false);
+
+        AtomicBoolean isErased = new AtomicBoolean();
+        store.purge(() -> {
+            assertThat(containsValue(1)).isFalse();
+            isErased.set(true);
+        });
+        for (long sequence = 20; !isErased.get(); sequence++) {
+            for (int count = random.nextInt(1, 60); count > 0; count--) {
+                writeCustomer(others.get(random.nextInt(others.size())), sequence);
+            }
+            simulation.awaitCallback(store::checkpoint);
+        }
+
+        store = simulation.reopenAfterCrash();
+        assertThat(readSequences()).isEqualTo(expectedSequences);
+    }
+
+    private static List<Digest> listDigests(Digest bound, boolean isAtMostBound) {
+        return IntStream.range(0, CUSTOMER_COUNT)
+                .mapToObj(TestRecords::createDigest)
+                .filter(digest -> (digest.compareTo(bound) <= 0) == isAtMostBound)
+                .toList();
     }
 
     static IntStream listSeeds() {

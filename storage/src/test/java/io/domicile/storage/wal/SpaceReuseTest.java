@@ -111,14 +111,14 @@ class SpaceReuseTest {
         createStaleSegments();
         commitRecord(OTHER_OWNER, "~".repeat(100));
         reopenLog();
-        assertThat(log.takeRecoveredOwners())
+        assertThat(log.takeRecoveredOwners().map(Set::copyOf))
                 .hasValue(Set.of(new ContentsOwner(OWNER, 0), new ContentsOwner(OTHER_OWNER, 0)));
 
         awaitCallback(onErased -> log.eraseContents(Map.of(OWNER, 1, OTHER_OWNER, 1), onErased));
 
         assertThat(device.containsBytes(STALE_MARKER)).isFalse();
         reopenLog();
-        assertThat(log.takeRecoveredOwners()).hasValue(Set.of());
+        assertThat(log.takeRecoveredOwners().map(Set::copyOf)).hasValue(Set.of());
     }
 
     @Test
@@ -207,6 +207,27 @@ class SpaceReuseTest {
         awaitCallback(onTruncated -> log.truncate(log.roll(), onTruncated));
         assertThat(device.containsBytes(STALE_MARKER)).isTrue();
         return "log/" + SegmentFiles.getFileName(3L * SETTINGS.segmentBytes());
+    }
+
+    /** Without the list, the first purge after a start waits until the whole log is erased. */
+    @Test
+    void openListsOneMillionOwners() {
+        LogSettings settings = new LogSettings(512, 4096, 4 << 20, 0, 0, 4 << 20);
+        scheduler = new ManualScheduler();
+        device = new SimulatedDisk(1, scheduler, new SimulatedDisk.Settings(512, 1_000, 2_000));
+        SegmentedLog.format(openDirectory(), settings);
+        log = SegmentedLog.open(openDirectory(), settings);
+        for (int number = 1; number <= 1_000_000; number++) {
+            new LoggedRecord("r", new Digest(number, number), 0, "c").appendTo(log);
+            if (number % 50_000 == 0) {
+                flushUntilIdle();
+            }
+        }
+        device.crash();
+
+        log = SegmentedLog.open(openDirectory(), settings);
+
+        assertThat(log.takeRecoveredOwners().map(List::size)).hasValue(1_000_000);
     }
 
     private void formatLog(long seed) {

@@ -11,6 +11,7 @@ import io.domicile.storage.LogPriority;
 import io.domicile.storage.WriteAheadLog;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
@@ -101,7 +102,7 @@ final class ObservedLog implements WriteAheadLog {
     }
 
     @Override
-    public Optional<Set<ContentsOwner>> takeRecoveredOwners() {
+    public Optional<List<ContentsOwner>> takeRecoveredOwners() {
         return delegate.takeRecoveredOwners();
     }
 

@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** Carries out a checkpoint or a purge: flushes its customers, commits, and for a purge erases. */
+/** Flushes customers and commits, and for a purge erases. Only a checkpoint leaves the space that is reserved for purges. */
 public final class CheckpointJob implements Job {
     /**
      * One call.
@@ -17,7 +17,7 @@ public final class CheckpointJob implements Job {
      * @param customerCount the approximate number of {@code customers}, for {@link #getProgress}
      * @param dirtyBytes the size of the unsaved changes at the time of the call
      * @param customers those whose pending changes must become durable
-     * @param eraser null for a checkpoint; otherwise the same as {@code customers}
+     * @param eraser for a purge the same as {@code customers}, otherwise null
      * @param afterCommit runs in the background once the changes are durable
      */
     public record Request(
@@ -99,13 +99,14 @@ public final class CheckpointJob implements Job {
         if (committed) {
             return planCommit(request);
         }
-        if (request.eraser != null && cleaner.usesPurgeReserve()) {
+        if (kind != BackgroundWork.CHECKPOINT && cleaner.usesPurgeReserve()) {
             // A stall of this purge would keep the cleaner from returning that space.
             cleaner.expediteSegment();
             return null;
         }
         missingSpareCount = 0;
-        CustomerCursor customers = request.eraser == null ? limitToFreeSpace(request.customers) : request.customers;
+        CustomerCursor customers =
+                kind == BackgroundWork.CHECKPOINT ? limitToFreeSpace(request.customers) : request.customers;
         int batchBytes = storage.settings().stepBytes();
         List<Changes> batch =
                 flusher.freezeBatches(customers, Math.min(stepBytes, batchBytes), Math.ceilDiv(stepBytes, batchBytes));

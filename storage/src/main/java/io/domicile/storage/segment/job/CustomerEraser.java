@@ -6,9 +6,7 @@ import io.domicile.storage.segment.index.CustomerCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -17,25 +15,20 @@ import org.jspecify.annotations.Nullable;
  * <em>rounds</em>, which bound its memory. As a cursor it returns the customers of one round, which the purge then commits.
  */
 public final class CustomerEraser implements CustomerCursor {
-    /** Each round may write to every segment, so a round is large: about 12 MB of heap by default. */
-    private static final int MAX_SLICES_PER_ROUND = 512;
-
-    /** The customers whose dead extents one step takes from the index. */
-    private record Slice(LongArrayList digestHighs, LongArrayList digestLows) {}
-
     /** The dead extents of the customers of a slice that are not deferred. */
     private record DeadExtents(LongArrayList digestLows, LongArrayList addresses) {}
 
     private final Storage storage;
     private final CustomerCursor customers;
     private final List<DeferredEraser.Erasure> deferredErasures = new ArrayList<>();
-    private final Deque<Slice> uncollectedSlices = new ArrayDeque<>();
     private final List<DeadExtents> collectedExtents = new ArrayList<>();
+    private DigestSlices slices;
     private @Nullable ExtentEraser eraser;
 
     public CustomerEraser(Storage storage, CustomerCursor customers) {
         this.storage = storage;
         this.customers = customers;
+        slices = new DigestSlices(storage);
     }
 
     public List<DeferredEraser.Erasure> getDeferredErasures() {
@@ -44,35 +37,25 @@ public final class CustomerEraser implements CustomerCursor {
 
     @Override
     public boolean hasNext() {
-        return uncollectedSlices.size() <= MAX_SLICES_PER_ROUND && customers.hasNext();
+        return !slices.isFull() && customers.hasNext();
     }
 
     @Override
     public @Nullable Customer loadNext() {
         Customer customer = customers.loadNext();
         if (customer != null) {
-            if (uncollectedSlices.isEmpty()
-                    || uncollectedSlices.getLast().digestHighs.size()
-                            == storage.settings().getStepVisitCount()) {
-                uncollectedSlices.add(new Slice(new LongArrayList(), new LongArrayList()));
-            }
-            uncollectedSlices.getLast().digestHighs.add(customer.digestHigh);
-            uncollectedSlices.getLast().digestLows.add(customer.digestLow);
+            slices.addCustomer(customer);
         }
         return customer;
     }
 
     /** Takes some dead extents from the index, on the shard's thread. From then on, no other job may run until the round ends. */
     void collectNextSlice() {
-        Slice slice = uncollectedSlices.poll();
-        if (slice == null) {
+        if (!hasUncollectedSlice()) {
             return;
         }
         DeadExtents dead = new DeadExtents(new LongArrayList(), new LongArrayList());
-        storage.index().prefetchEntries(slice.digestHighs);
-        for (int position = 0; position < slice.digestHighs.size(); position++) {
-            Customer customer =
-                    storage.index().findOrAdd(slice.digestHighs.getLong(position), slice.digestLows.getLong(position));
+        slices.visitSlice(collectedExtents.size(), customer -> {
             if (Runs.sumBytes(customer.deadExtents) > storage.settings().stepBytes()) {
                 deferredErasures.add(new DeferredEraser.Erasure(storage, customer));
             } else {
@@ -80,13 +63,17 @@ public final class CustomerEraser implements CustomerCursor {
                 dead.digestLows.add(customer.digestLow);
                 customer.deadExtents = Runs.EMPTY;
             }
-        }
+        });
         collectedExtents.add(dead);
+    }
+
+    private boolean hasUncollectedSlice() {
+        return collectedExtents.size() < slices.getSliceCount();
     }
 
     /** Does one step's share after the round's commit, and returns whether that has ended the round. */
     boolean eraseNextExtents() {
-        if (!uncollectedSlices.isEmpty()) {
+        if (hasUncollectedSlice()) {
             return false;
         }
         ExtentEraser current = eraser != null ? eraser : new ExtentEraser(storage, takeExtents());
@@ -102,6 +89,7 @@ public final class CustomerEraser implements CustomerCursor {
             digestLows.addAll(dead.digestLows);
         }
         collectedExtents.clear();
+        slices = new DigestSlices(storage);
         storage.files().collectStaleExtents(digestLows, extents);
         return extents;
     }

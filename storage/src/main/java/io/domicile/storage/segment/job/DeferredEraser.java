@@ -7,12 +7,12 @@ import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Runs;
 import io.domicile.storage.segment.format.Segment;
 import io.domicile.storage.segment.index.Customer;
+import io.domicile.storage.segment.index.CustomerCursor;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Completes purges in their order, by erasing the large customers that they have deferred. Other jobs run between its steps. */
+/** Completes purges in their order, by erasing the large customers and the removed ranges that they have deferred. Other jobs run between its steps. */
 public final class DeferredEraser implements Job {
     /** The extents of one customer that a durable commit has made dead. They stay in {@link Customer#deadExtents}. */
     public static final class Erasure {
@@ -42,30 +42,48 @@ public final class DeferredEraser implements Job {
         }
     }
 
-    private record Purge(Set<Erasure> erasures, long headId, Runnable onErased) {}
+    private static final class Purge {
+        final long headId;
+        final Runnable onErased;
+
+        /** Counts the deferred customers, and the removed ranges as one. */
+        int incompleteCount;
+
+        Purge(long headId, Runnable onErased, int incompleteCount) {
+            this.headId = headId;
+            this.onErased = onErased;
+            this.incompleteCount = incompleteCount;
+        }
+    }
 
     private final Storage storage;
+    private final RangeEraser rangeEraser;
     private final Queue<Purge> purges = new ArrayDeque<>();
     private final ErasureQueue<Erasure> queue = new ErasureQueue<>();
 
-    public DeferredEraser(Storage storage) {
+    public DeferredEraser(Storage storage, RangeEraser rangeEraser) {
         this.storage = storage;
+        this.rangeEraser = rangeEraser;
     }
 
-    /** Adds a purge that started at segment {@code headId}, and has erased all but {@code erasures}. */
-    public void addPurge(List<Erasure> erasures, long headId, Consumer<Set<Digest>> onPartlyErased, Runnable onErased) {
-        Purge purge = new Purge(new HashSet<>(erasures), headId, onErased);
+    /** Adds a purge that started at segment {@code headId}, and has erased all but {@code erasures} and {@code removedCustomers}. */
+    public void addPurge(
+            List<Erasure> erasures,
+            CustomerCursor removedCustomers,
+            long headId,
+            Consumer<Set<Digest>> onPartlyErased,
+            Runnable onErased) {
+        Purge purge = new Purge(headId, onErased, erasures.size() + 1);
         purges.add(purge);
         for (Erasure erasure : erasures) {
             queue.addErasure(erasure, Set.of(erasure.customer.getDigest()), () -> {
-                purge.erasures.remove(erasure);
                 storage.index().removePin(erasure.customer);
-                completePurges();
+                countCompletion(purge);
             });
         }
         onPartlyErased.accept(
                 erasures.stream().map(erasure -> erasure.customer.getDigest()).collect(Collectors.toSet()));
-        completePurges();
+        rangeEraser.eraseCustomers(removedCustomers, () -> countCompletion(purge));
     }
 
     public void runAfterErasures(Digest digest, Runnable onErased) {
@@ -130,8 +148,9 @@ public final class DeferredEraser implements Job {
         customer.deadExtents = Runs.concatenate(Runs.EMPTY, remaining);
     }
 
-    private void completePurges() {
-        while (!purges.isEmpty() && purges.element().erasures.isEmpty()) {
+    private void countCompletion(Purge advanced) {
+        advanced.incompleteCount--;
+        while (!purges.isEmpty() && purges.element().incompleteCount == 0) {
             Purge purge = purges.remove();
             storage.log().setPurgedSegmentId(purge.headId);
             purge.onErased.run();

@@ -4,6 +4,7 @@ import io.domicile.storage.disk.UnreadableRangeException;
 import io.domicile.storage.segment.file.SegmentFiles;
 import io.domicile.storage.segment.format.Address;
 import io.domicile.storage.segment.format.Bytes;
+import it.unimi.dsi.fastutil.longs.LongComparator;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -19,6 +20,9 @@ final class ExtentEraser {
     /** A device request costs about as much as reading a gap of this size. */
     private static final int MAX_GAP_BYTES = 32 << 10;
 
+    static final LongComparator BY_POSITION =
+            (first, second) -> Long.compare(clearRunStart(first), clearRunStart(second));
+
     private final Storage storage;
 
     /** In the order of their position on the disk. */
@@ -30,9 +34,11 @@ final class ExtentEraser {
     ExtentEraser(Storage storage, LongList extents) {
         this.storage = storage;
         this.extents = extents;
-        extents.replaceAll((long extent) ->
-                Address.pack(false, Address.getSlot(extent), Address.getOffset(extent), Address.getLength(extent)));
-        extents.unstableSort(null);
+        extents.unstableSort(BY_POSITION);
+    }
+
+    private static long clearRunStart(long extent) {
+        return Address.pack(false, Address.getSlot(extent), Address.getOffset(extent), Address.getLength(extent));
     }
 
     void eraseAllExtents() {
