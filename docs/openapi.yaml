@@ -521,10 +521,11 @@ paths:
     get:
       operationId: read_changes
       summary: Read the events after a cursor, and wait up to 1 s for some
-      description: It is condition_failed while the feed is disabled, and for a cursor from before a `region recover`.
+      description: It is condition_failed while the feed is disabled, and for a cursor from before a `region recover`. It is feed_gap before it would skip a change.
       x-role: feed
       parameters:
         - $ref: "#/components/parameters/FeedCursor"
+        - $ref: "#/components/parameters/AcceptGaps"
       responses:
         "200": {$ref: "#/components/responses/FeedPage"}
         "400": {$ref: "#/components/responses/Error400"}
@@ -730,6 +731,11 @@ components:
       required: true
       description: From open_feed, or from the previous page.
       schema: {type: string}
+    AcceptGaps:
+      name: accept_gaps
+      in: query
+      description: This one page may have events of type gap, however the feed was opened.
+      schema: {type: boolean}
     AfterVersion:
       name: after_version
       in: query
@@ -899,7 +905,7 @@ components:
           schema: {$ref: "#/components/schemas/Problem"}
     Error412:
       description: A condition does not hold. In a transaction, operation_index names the operation.
-      x-codes: [condition_failed]
+      x-codes: [condition_failed, feed_gap]
       content:
         application/problem+json:
           schema: {$ref: "#/components/schemas/Problem"}
@@ -1123,6 +1129,7 @@ components:
       properties:
         from: {type: string, enum: [now, snapshot]}
         range_count: {type: integer, minimum: 1, description: "At most the number of partitions. Default and minimum: one per 256 partitions."}
+        accept_gaps: {type: boolean, description: Every read returns events of type gap instead of failing with feed_gap.}
     FeedCursors:
       type: object
       required: [cursors]
@@ -1152,8 +1159,8 @@ components:
       type: object
       required: [type, digest, version, time, mutations]
       properties:
-        type: {type: string, enum: [change, snapshot, departed]}
-        customer: {type: string, description: "Absent in a departure, and in the snapshot of a customer who cannot be read yet."}
+        type: {type: string, enum: [change, snapshot, departed, gap]}
+        customer: {type: string, description: "Absent in a departure, in a gap, and in the snapshot of a customer who cannot be read yet."}
         digest: {type: string}
         version: {type: integer, format: int64}
         time: {type: integer, format: int64, description: Microseconds since the epoch.}
@@ -1165,6 +1172,9 @@ components:
         last: {type: boolean, description: This page ends the snapshot.}
         complete_time: {type: integer, format: int64, description: "With last: the changes up to this time supply the records that the snapshot omits."}
         destination_jurisdiction: {type: string, description: Of a departure. Absent for an erasure.}
+        after_time: {type: integer, format: int64, description: "Of a gap: the feed may lack the customer's changes after this time, and up to end_time."}
+        end_time: {type: integer, format: int64, description: "Of a gap. It equals time, and version is 0."}
+        cause: {type: string, enum: [moved, erased, purged, expired, quarantined], description: Of a gap.}
     FeedTransaction:
       type: object
       description: The transaction across customers to which a change belongs.
@@ -1290,6 +1300,7 @@ components:
             - move_in_progress
             - hold_active
             - condition_failed
+            - feed_gap
             - too_large
             - wrong_jurisdiction
             - idempotency_mismatch

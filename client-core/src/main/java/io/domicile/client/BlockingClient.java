@@ -56,8 +56,20 @@ public final class BlockingClient {
         return awaitResult(() -> client.openFeed(start, rangeCount));
     }
 
+    public List<String> openFeed(FeedStart start, GapPolicy gaps) {
+        return awaitResult(() -> client.openFeed(start, gaps));
+    }
+
+    public List<String> openFeed(FeedStart start, int rangeCount, GapPolicy gaps) {
+        return awaitResult(() -> client.openFeed(start, rangeCount, gaps));
+    }
+
     public FeedPage readChanges(String cursor) {
         return awaitResult(() -> client.readChanges(cursor));
+    }
+
+    public FeedPage readChanges(String cursor, GapPolicy gaps) {
+        return awaitResult(() -> client.readChanges(cursor, gaps));
     }
 
     public CustomerChanges readCustomerChanges(String customerId, long afterVersion) {

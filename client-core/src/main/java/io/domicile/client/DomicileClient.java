@@ -184,23 +184,39 @@ public final class DomicileClient implements AutoCloseable {
 
     /** Opens a feed with the fewest ranges, which is one per 256 partitions. */
     public CompletableFuture<List<String>> openFeed(FeedStart start) {
-        return openFeed(start, feed.getMinRangeCount());
+        return openFeed(start, GapPolicy.FAIL);
+    }
+
+    public CompletableFuture<List<String>> openFeed(FeedStart start, GapPolicy gaps) {
+        return openFeed(start, feed.getMinRangeCount(), gaps);
+    }
+
+    public CompletableFuture<List<String>> openFeed(FeedStart start, int rangeCount) {
+        return openFeed(start, rangeCount, GapPolicy.FAIL);
     }
 
     /**
      * Opens a feed of this jurisdiction's changes, and returns the cursors of {@code rangeCount} disjoint ranges of customers. It
      * stores nothing, so no feed needs closing. It fails with {@code condition_failed} before {@code feed enable}. Needs role admin or feed.
+     *
+     * @param gaps is stored in the cursors, and in all that follow them
      */
-    public CompletableFuture<List<String>> openFeed(FeedStart start, int rangeCount) {
-        return feed.openFeed(start, rangeCount);
+    public CompletableFuture<List<String>> openFeed(FeedStart start, int rangeCount, GapPolicy gaps) {
+        return feed.openFeed(start, rangeCount, gaps);
     }
 
     /**
      * Reads the events after {@code cursor}, and waits up to 1 s for some. Continue with {@link FeedPage#cursor}. After a {@code region
-     * recover}, earlier cursors fail with {@code condition_failed}. Needs role admin or feed.
+     * recover}, earlier cursors fail with {@code condition_failed}. It fails with {@code feed_gap} before it would skip a change, unless
+     * the feed was opened with {@link GapPolicy#ACCEPT}. Needs role admin or feed.
      */
     public CompletableFuture<FeedPage> readChanges(String cursor) {
-        return feed.readPage(cursor);
+        return readChanges(cursor, GapPolicy.FAIL);
+    }
+
+    /** With {@link GapPolicy#ACCEPT}, this one page may have gaps, however the feed was opened. */
+    public CompletableFuture<FeedPage> readChanges(String cursor, GapPolicy gaps) {
+        return feed.readPage(cursor, gaps);
     }
 
     /** Reads the retained changes of a customer whose versions exceed {@code afterVersion}. Needs role admin or feed. */

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
 public final class DomicileException extends RuntimeException {
     private static final long serialVersionUID = 1;
     private static final Map<FailureCode, ErrorCode> CODES_BY_WIRE_CODE = Stream.of(ErrorCode.values())
-            .filter(code -> code != ErrorCode.WRITE_UNDONE)
+            .filter(code -> code != ErrorCode.WRITE_UNDONE && code != ErrorCode.FEED_GAP)
             .collect(Collectors.toMap(code -> FailureCode.valueOf("FAILURE_CODE_" + code.name()), code -> code));
 
     private final ErrorCode code;
@@ -27,13 +27,7 @@ public final class DomicileException extends RuntimeException {
     }
 
     DomicileException(Failure failure, RequestTrace trace) {
-        this(
-                failure.getWriteUndone()
-                        ? ErrorCode.WRITE_UNDONE
-                        : Objects.requireNonNull(CODES_BY_WIRE_CODE.get(failure.getCode())),
-                failure,
-                trace,
-                false);
+        this(decodeErrorCode(failure), failure, trace, false);
     }
 
     private DomicileException(ErrorCode code, Failure failure, RequestTrace trace, boolean hasStackTrace) {
@@ -41,6 +35,16 @@ public final class DomicileException extends RuntimeException {
         this.code = code;
         this.failure = failure;
         this.trace = trace;
+    }
+
+    /** Two codes are flags of another wire code, which earlier clients report instead. */
+    private static ErrorCode decodeErrorCode(Failure failure) {
+        if (failure.getWriteUndone()) {
+            return ErrorCode.WRITE_UNDONE;
+        }
+        return failure.getFeedGap()
+                ? ErrorCode.FEED_GAP
+                : Objects.requireNonNull(CODES_BY_WIRE_CODE.get(failure.getCode()));
     }
 
     /** Builds the message on demand, because an overloaded client fails many requests whose callers read only the code. */

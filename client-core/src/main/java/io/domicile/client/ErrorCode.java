@@ -14,6 +14,8 @@ public enum ErrorCode {
     /** A legal hold forbids the erasure, the purge or the move. */
     HOLD_ACTIVE(false),
     CONDITION_FAILED(false),
+    /** The change feed lacks changes after the cursor. Repeat the read with {@link GapPolicy#ACCEPT} to continue without them. */
+    FEED_GAP(false),
     IDEMPOTENCY_MISMATCH(false),
     /** The idempotency key belongs to a write that {@code backup restore} has undone. */
     WRITE_UNDONE(false),

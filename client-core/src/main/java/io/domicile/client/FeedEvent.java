@@ -85,7 +85,35 @@ public sealed interface FeedEvent {
     }
 
     /**
-     * The customer has left the jurisdiction, or was erased, and with it any changes that were not read yet. It can be repeated.
+     * The feed may lack changes of the customer after {@code afterTime}, and up to {@code endTime}. A snapshot or a departure follows.
+     * It needs {@link GapPolicy#ACCEPT}, and can overlap an earlier gap.
+     */
+    record Gap(Digest digest, long afterTime, long endTime, Cause cause) implements FeedEvent {
+        /** With {@link #EXPIRED} and {@link #QUARANTINED}, the customer may have had no write in that period. */
+        public enum Cause {
+            /** The changes are older than the retention, or the feed was disabled. */
+            EXPIRED,
+            MOVED,
+            ERASED,
+            PURGED,
+            /** The customer was quarantined, damaged on every replica, or refused during a restore. */
+            QUARANTINED
+        }
+
+        /** Returns 0, since the versions of the missing changes are unknown. */
+        @Override
+        public long version() {
+            return 0;
+        }
+
+        @Override
+        public long time() {
+            return endTime;
+        }
+    }
+
+    /**
+     * The customer has left the jurisdiction, or was erased. It can be repeated.
      *
      * @param destinationJurisdiction empty for an erasure
      */

@@ -45,7 +45,7 @@ final class FeedReader implements FeedCollector.Sender {
         return (topology.partitionCount() - 1) / Limits.MAX_PARTITIONS_PER_FEED_RANGE + 1;
     }
 
-    CompletableFuture<List<String>> openFeed(FeedStart start, int rangeCount) {
+    CompletableFuture<List<String>> openFeed(FeedStart start, int rangeCount, GapPolicy gaps) {
         if (rangeCount < getMinRangeCount() || rangeCount > topology.partitionCount()) {
             return CompletableFuture.failedFuture(new DomicileException(
                     ErrorCode.INVALID_ARGUMENT,
@@ -53,15 +53,17 @@ final class FeedReader implements FeedCollector.Sender {
                             + topology.partitionCount() + ", not " + rangeCount));
         }
         return sender.unwrapFailure(FeedCollector.openFeed(topology, this, start.equals(FeedStart.SNAPSHOT), rangeCount)
-                .thenApply(starts -> starts.stream().map(this::encodeCursor).toList()));
+                .thenApply(starts -> starts.stream()
+                        .map(cursor -> encodeCursor(cursor.toBuilder().setAcceptsGaps(gaps == GapPolicy.ACCEPT).build()))
+                        .toList()));
     }
 
-    CompletableFuture<FeedPage> readPage(String cursor) {
+    CompletableFuture<FeedPage> readPage(String cursor, GapPolicy gaps) {
         FeedCursor start = decodeCursor(cursor);
         if (start == null || !FeedPosition.isValid(start, topology)) {
             return CompletableFuture.failedFuture(cursors.reportMalformed("the change feed"));
         }
-        FeedCollector collector = new FeedCollector(topology, this, start);
+        FeedCollector collector = new FeedCollector(topology, this, start, gaps == GapPolicy.ACCEPT);
         CompletableFuture.delayedExecutor(FeedCollector.POLL_MILLIS, TimeUnit.MILLISECONDS)
                 .execute(collector::expirePage);
         return sender.unwrapFailure(collector
@@ -134,7 +136,19 @@ final class FeedReader implements FeedCollector.Sender {
             case CHANGE_EVENT_TYPE_DEPARTED ->
                 new FeedEvent.Departure(
                         digest, event.getVersion(), event.getTime(), omitEmpty(event.getDestinationJurisdiction()));
+            case CHANGE_EVENT_TYPE_GAP -> new FeedEvent.Gap(digest, event.getAfterTime(), event.getTime(), decodeCause(event));
             case UNRECOGNIZED -> throw new IllegalStateException("unknown event type " + event.getTypeValue());
+        };
+    }
+
+    private static FeedEvent.Gap.Cause decodeCause(ChangeEvent gap) {
+        return switch (gap.getGapCause()) {
+            case GAP_CAUSE_EXPIRED -> FeedEvent.Gap.Cause.EXPIRED;
+            case GAP_CAUSE_MOVED -> FeedEvent.Gap.Cause.MOVED;
+            case GAP_CAUSE_ERASED -> FeedEvent.Gap.Cause.ERASED;
+            case GAP_CAUSE_PURGED -> FeedEvent.Gap.Cause.PURGED;
+            case GAP_CAUSE_QUARANTINED -> FeedEvent.Gap.Cause.QUARANTINED;
+            case UNRECOGNIZED -> throw new IllegalStateException("unknown gap cause " + gap.getGapCauseValue());
         };
     }
 

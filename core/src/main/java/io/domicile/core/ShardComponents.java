@@ -1,5 +1,6 @@
 package io.domicile.core;
 
+import io.domicile.protocol.FeatureSet;
 import com.google.protobuf.ByteString;
 import io.domicile.core.command.ResponseWriter;
 import io.domicile.core.expiry.ExpirySweeper;
@@ -156,7 +157,7 @@ final class ShardComponents {
                 new HybridClock(new MedianClock(clock, localShard.getNodeId(), localShard.getRegion()), durability);
         IntSupplier journalRetentionSeconds = () -> localShard.getJurisdiction().feedRetentionSeconds();
         customers =
-                new Customers(store, steadyClock, hybridClock, journalRetentionSeconds, incarnations::isSearchPending);
+                new Customers(store, steadyClock, hybridClock, journalRetentionSeconds, () -> localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL), incarnations::isSearchPending);
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard, store);
 

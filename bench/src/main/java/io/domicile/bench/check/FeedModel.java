@@ -52,7 +52,7 @@ public final class FeedModel {
     /** It ignores the customers of other generators and runs. */
     public void checkEvent(int jurisdiction, FeedEvent event) {
         Customer customer = customersByDigest.get(event.digest());
-        if (customer == null) {
+        if (customer == null || event instanceof FeedEvent.Gap) {
             return;
         }
         Position position = positionsByJurisdiction.get(jurisdiction).computeIfAbsent(customer, _ -> new Position());

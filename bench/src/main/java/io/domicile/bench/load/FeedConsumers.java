@@ -1,5 +1,6 @@
 package io.domicile.bench.load;
 
+import io.domicile.client.GapPolicy;
 import io.domicile.bench.BenchCluster;
 import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.FeedModel;
@@ -60,7 +61,7 @@ final class FeedConsumers implements AutoCloseable {
         measurementStartTime = ChronoUnit.MICROS.between(Instant.EPOCH, measurementStart);
         for (int index = 0; index < clients.size(); index++) {
             int jurisdiction = index;
-            for (String cursor : clients.get(index).asBlocking().openFeed(FeedStart.NOW)) {
+            for (String cursor : clients.get(index).asBlocking().openFeed(FeedStart.NOW, GapPolicy.ACCEPT)) {
                 readers.add(executor.submit(() -> {
                     readRange(jurisdiction, cursor);
                     return null;

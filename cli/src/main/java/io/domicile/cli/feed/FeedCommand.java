@@ -46,7 +46,7 @@ public final class FeedCommand {
                             names = "--retention",
                             paramLabel = "SECONDS",
                             description =
-                                    "How long a reader may be away without missing a change. Default: as before, or 900.")
+                                    "How long a change is kept, unless a move, purge or erasure removes it earlier. Default: as before, or 900.")
                     @Nullable
                     Integer retentionSeconds,
             @Mixin ConnectionOptions connection)

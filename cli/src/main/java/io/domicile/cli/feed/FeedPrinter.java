@@ -1,5 +1,6 @@
 package io.domicile.cli.feed;
 
+import io.domicile.client.GapPolicy;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.Console;
@@ -45,6 +46,11 @@ public final class FeedPrinter {
     @Option(names = "--follow", description = "Keep printing new events until interrupted.")
     private boolean follows;
 
+    @Option(
+            names = "--accept-gaps",
+            description = "Print an event of type gap where the feed lacks changes, instead of failing with feed_gap.")
+    private boolean acceptsGaps;
+
     /** The command waits only once for each postponed snapshot, since a quarantine can last for ever. */
     private final Set<Digest> postponedDigests = new HashSet<>();
 
@@ -74,7 +80,7 @@ public final class FeedPrinter {
                     new ArrayDeque<>(IntStream.range(0, cursors.size()).boxed().toList());
             while (!openRanges.isEmpty()) {
                 int range = openRanges.remove();
-                FeedPage page = Retries.sendRequest(() -> client.readChanges(cursors.get(range)));
+                FeedPage page = Retries.sendRequest(() -> client.readChanges(cursors.get(range), acceptsGaps ? GapPolicy.ACCEPT : GapPolicy.FAIL));
                 printEvents(console, page.events());
                 if (checkpointFile != null && !page.events().isEmpty()) {
                     OutputFile.syncFile();
@@ -113,7 +119,7 @@ public final class FeedPrinter {
     private static long readCurrentTime(BlockingClient client) {
         FeedPage page = new FeedPage(
                 List.of(),
-                Retries.sendRequest(() -> client.openFeed(FeedStart.NOW)).getFirst(),
+                Retries.sendRequest(() -> client.openFeed(FeedStart.NOW, GapPolicy.ACCEPT)).getFirst(),
                 0,
                 0);
         while (page.resolvedTime() == 0) {

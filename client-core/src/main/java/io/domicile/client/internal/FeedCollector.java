@@ -66,10 +66,11 @@ public final class FeedCollector {
     private boolean isExpired;
     private boolean isFinished;
 
-    public FeedCollector(Topology topology, Sender sender, FeedCursor start) {
+    /** {@code acceptsGaps} holds for this page only, unlike the field of {@code start}. */
+    public FeedCollector(Topology topology, Sender sender, FeedCursor start, boolean acceptsGaps) {
         this.topology = topology;
         this.sender = sender;
-        position = new FeedPosition(start);
+        position = new FeedPosition(start, acceptsGaps);
     }
 
     /** Returns the cursors of {@code rangeCount} ranges, which is at most the number of partitions. */

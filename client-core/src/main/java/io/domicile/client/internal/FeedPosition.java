@@ -23,11 +23,13 @@ import java.util.stream.LongStream;
  */
 public final class FeedPosition {
     private final FeedCursor.Builder cursor;
+    private final boolean acceptsGaps;
     private final long[] fromTimes;
     private final long[] minEndTimes;
 
     /** {@code start} is a cursor that {@link #isValid}. */
-    FeedPosition(FeedCursor start) {
+    FeedPosition(FeedCursor start, boolean acceptsGaps) {
+        this.acceptsGaps = acceptsGaps || start.getAcceptsGaps();
         cursor = start.toBuilder();
         fromTimes = new long[start.getFromTimeDeltasCount()];
         minEndTimes = new long[fromTimes.length];
@@ -85,6 +87,7 @@ public final class FeedPosition {
         int offset = cursor.getNextOffset() + distance;
         ReadChanges.Builder command = ReadChanges.newBuilder()
                 .setIncarnation(cursor.getIncarnation())
+                .setAcceptsGaps(acceptsGaps)
                 .setFromTime(fromTimes[offset])
                 .setMinEndTime(minEndTimes[offset]);
         Digest first = topology.getFirstDigest(cursor.getFirstPartition() + offset);

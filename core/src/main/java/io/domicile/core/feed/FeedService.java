@@ -1,5 +1,6 @@
 package io.domicile.core.feed;
 
+import io.domicile.protocol.FeatureSet;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Session;
 import io.domicile.core.replica.BackupHolders;
@@ -97,6 +98,14 @@ public final class FeedService {
                 "the change feed of jurisdiction " + jurisdiction + " is not enabled; run 'feed enable'");
     }
 
+    /** Below level 3, headers have no last write time, and the nodes of release 0.5.0 would pass the same gap silently. */
+    private FeedGap.Handling selectGapHandling(ReadChanges command) {
+        if (command.hasBackup() || !localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL)) {
+            return FeedGap.Handling.OMIT;
+        }
+        return command.getAcceptsGaps() ? FeedGap.Handling.SEND_EVENT : FeedGap.Handling.FAIL;
+    }
+
     private static Response.Builder createFailure(FailureCode code, String detail) {
         return Response.newBuilder().setFailure(Requests.createFailure(code, detail));
     }
@@ -168,14 +177,14 @@ public final class FeedService {
                     && clock.getNowMillis() < Math.min(deadlineMillis, arrivalMillis + MAX_WINDOW_DELAY_MILLIS)) {
                 return null;
             }
-            ChangePage.Builder page = readPage(command, partition, frontier);
-            if (page != null && command.hasBackup()) {
+            Response.Builder answer = readPage(command, partition, frontier);
+            if (answer != null && command.hasBackup()) {
                 // The median lags after a pause, which must not look like a jump of the commit times.
                 long medianMillis = partition.getHybridClock().getMedianClock().getUpperWallMillis();
-                page.setWallTime(TimeUnit.MILLISECONDS.toMicros(Math.max(medianMillis, clock.getWallMillis())));
+                answer.getChangePageBuilder().setWallTime(TimeUnit.MILLISECONDS.toMicros(Math.max(medianMillis, clock.getWallMillis())));
             }
-            return page != null
-                    ? Response.newBuilder().setChangePage(page)
+            return answer != null
+                    ? answer
                     : reportIfOverdue(partition, "could not load or repair a customer in time");
         }
 
@@ -193,7 +202,7 @@ public final class FeedService {
             return Math.max(startTime, command.getMinEndTime());
         }
 
-        private ChangePage.@Nullable Builder readPage(
+        private Response.@Nullable Builder readPage(
                 ReadChanges command, Partition partition, ClosedTimes.Frontier frontier) {
             Digest last = localShard.getTopology().getLastDigest(partition.getIndex());
             FeedWindow.Builder window =
@@ -207,13 +216,14 @@ public final class FeedService {
                         .addAllPostponedDigests(command.getPostponedDigestsList());
             }
             if (command.getOpensFeed()) {
-                return ChangePage.newBuilder().setWindow(window).setEndsWindow(true);
+                return Response.newBuilder().setChangePage(ChangePage.newBuilder().setWindow(window).setEndsWindow(true));
             }
             return reader.readPage(
                     partition.getRecentChanges(),
                     command,
                     window.build(),
                     last,
+                    selectGapHandling(command),
                     reads -> load.isReady(store, clock, reads, task::wakeTask));
         }
 

@@ -1,5 +1,6 @@
 package io.domicile.core.feed;
 
+import io.domicile.protocol.wire.GapCause;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.state.Customers;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * records that later changes have written, and those changes complete it. If no such change is known, the snapshot is
  * <em>postponed</em>: the reader gets only an empty page, and the next window finds the same break. A customer who is
  * damaged on every replica can become readable without a change, so the window lists it until its snapshot is complete.
+ *
+ * <p>A {@link FeedGap} precedes each snapshot or departure that replaces unread writes.
  */
 final class PageWriter {
     /** Finding a customer's records takes about as long as copying this many bytes. */
@@ -46,6 +49,7 @@ final class PageWriter {
     private final long endTime;
     private final ReadChanges command;
     private final boolean isForBackup;
+    private final FeedGap.Handling gapHandling;
     private final @Nullable LinkWriter links;
     private final FeedWindow.Builder window;
     private final ChangePage.Builder page = ChangePage.newBuilder();
@@ -53,8 +57,11 @@ final class PageWriter {
     private final List<Digest> postponedDigests;
     private long remainingBytes;
     private Digest digest;
+    private @Nullable FeedGap refusedGap;
 
-    PageWriter(Customers customers, ReadChanges command, FeedWindow window, long maxBytes) {
+    PageWriter(
+            Customers customers, ReadChanges command, FeedWindow window, FeedGap.Handling gapHandling, long maxBytes) {
+        this.gapHandling = gapHandling;
         this.command = command;
         this.customers = customers;
         isForBackup = command.hasBackup();
@@ -71,7 +78,7 @@ final class PageWriter {
 
     /** Returns a writer at the same position, whose page can be discarded. */
     PageWriter copyForTrial() {
-        return new PageWriter(customers, command, buildWindow(), remainingBytes);
+        return new PageWriter(customers, command, buildWindow(), FeedGap.Handling.OMIT, remainingBytes);
     }
 
     /** Returns the first customer who is not finished. */
@@ -81,6 +88,12 @@ final class PageWriter {
 
     List<Digest> getPostponedDigests() {
         return postponedDigests;
+    }
+
+    /** Returns the gap before which the page has ended, because the reader accepts none. */
+    @Nullable
+    FeedGap findRefusedGap() {
+        return refusedGap;
     }
 
     boolean isFull() {
@@ -101,7 +114,7 @@ final class PageWriter {
 
     /**
      * Writes the remaining events of the customer at {@link #getDigest}. Returns false if the page is full before their end,
-     * or if the customer awaits a repair.
+     * if the customer awaits a repair, or at a refused gap.
      */
     boolean writeCustomer() {
         customers.readHeader(digest.high(), digest.low(), header);
@@ -112,6 +125,10 @@ final class PageWriter {
             writeHeader();
         }
         if (!Customers.isResident(header.getPlacement())) {
+            long knownTime = Math.max(computeStartTime(), window.getCustomerTime());
+            if (!tryPassGap(FeedGap.createForUnreadableCustomer(digest, header, knownTime))) {
+                return false;
+            }
             postponedDigests.remove(digest);
             writeDeparture();
             return true;
@@ -120,15 +137,15 @@ final class PageWriter {
         // A snapshot replaces no history of a backup, so that needs the changes which precede a quarantine.
         boolean continuesHistory = isForBackup && fromTime != 0 && !isPostponed && !window.hasSnapshot();
         if (!(Customers.isServed(header.getPlacement()) || continuesHistory) || (damage != null && isPostponed)) {
-            postponeSnapshot();
-            return true;
+            return tryPostponeCustomer();
         } else if (damage != null && damage.isUnrepairable()) {
-            if (postponedDigests.size() < Limits.MAX_POSTPONED_SNAPSHOTS) {
+            if (!tryPostponeCustomer()) {
+                return false;
+            } else if (postponedDigests.size() < Limits.MAX_POSTPONED_SNAPSHOTS) {
                 postponedDigests.add(digest);
             } else {
                 window.setOmitsPostponedDigests(true);
             }
-            postponeSnapshot();
             return true;
         }
         remainingBytes -= CUSTOMER_OVERHEAD_BYTES;
@@ -137,6 +154,38 @@ final class PageWriter {
         } catch (DamagedCustomerException _) {
             return false;
         }
+    }
+
+    /** Returns the time up to which the reader has the customer's changes, or 0 before its first snapshot. */
+    private long computeKnownTime() {
+        return Math.max(fromTime, window.getCustomerTime());
+    }
+
+    /** Returns the time after which the reader must learn of departures. Before its first snapshots, that is when it opened the feed. */
+    private long computeStartTime() {
+        long openingTime = minEndTime == 0 ? endTime : Math.min(minEndTime, endTime);
+        return fromTime == 0 ? openingTime : fromTime;
+    }
+
+    /** Returns false if the page must end before {@code gap}. */
+    private boolean tryPassGap(FeedGap gap) {
+        if (gap.isEmpty() || gapHandling == FeedGap.Handling.OMIT) {
+            return true;
+        } else if (gapHandling == FeedGap.Handling.SEND_EVENT) {
+            addEvent(gap.toEvent());
+            return true;
+        }
+        refusedGap = gap;
+        remainingBytes = 0;
+        return false;
+    }
+
+    private boolean tryPostponeCustomer() {
+        if (!tryPassGap(FeedGap.createForUnreadableCustomer(digest, header, computeKnownTime()))) {
+            return false;
+        }
+        postponeSnapshot();
+        return true;
     }
 
     private boolean mayEndPostponement() {
@@ -174,11 +223,14 @@ final class PageWriter {
 
     private boolean writeResident() {
         do {
-            long knownTime = Math.max(fromTime, window.getCustomerTime());
+            long knownTime = computeKnownTime();
             if (window.hasSnapshot()) {
                 writeSnapshotPage();
             } else if (knownTime == 0 || postponedDigests.contains(digest)) {
-                startSnapshotAtEnd();
+                if (tryPassGap(FeedGap.createForSnapshot(
+                        digest, header, knownTime, endTime, GapCause.GAP_CAUSE_QUARANTINED))) {
+                    startSnapshotAtEnd();
+                }
             } else {
                 writeChanges(knownTime);
             }
@@ -236,7 +288,8 @@ final class PageWriter {
                     && new RestoreStepReader(customers.getStore(), digest).startsAfter(breakTime, time, endTime)) {
                 // A postponement would end the chain, which the next window continues with that restore.
                 window.setCustomerTime(endTime);
-            } else if (next == null || !tryWriteRestore(next, time, customerId)) {
+            } else if ((next == null || !tryWriteRestore(next, time, customerId))
+                    && tryPassGap(FeedGap.createForBreak(digest, header, time, next, endTime))) {
                 startSnapshot(next, customerId);
             }
         }
@@ -375,9 +428,8 @@ final class PageWriter {
 
     /** A departure beyond the window is reported too, because it has erased the changes within. */
     private void writeDeparture() {
-        long openingTime = minEndTime == 0 ? endTime : Math.min(minEndTime, endTime);
         for (Move move : header.getPlacement().getMovesList().reversed()) {
-            if (move.getDepartureTime() > (fromTime == 0 ? openingTime : fromTime)) {
+            if (move.getDepartureTime() > computeStartTime()) {
                 addEvent(createEvent(ChangeEventType.CHANGE_EVENT_TYPE_DEPARTED)
                         .setTime(move.getDepartureTime())
                         .setVersion(move.getDepartureVersion())

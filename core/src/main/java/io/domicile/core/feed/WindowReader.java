@@ -1,5 +1,6 @@
 package io.domicile.core.feed;
 
+import io.domicile.protocol.wire.Response;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -43,17 +44,19 @@ final class WindowReader {
 
     /**
      * Returns the next page of {@code window}, whose partition ends at {@code last}, or null if its first customer must wait for a
-     * load or a repair. {@code loader} receives the reads of a batch, and returns whether they should run now.
+     * load or a repair. The answer is a failure if the page would start with a gap that {@code gapHandling} refuses. {@code loader}
+     * receives the reads of a batch, and returns whether they should run now.
      */
-    ChangePage.@Nullable Builder readPage(
+    Response.@Nullable Builder readPage(
             RecentChanges recentChanges,
             ReadChanges command,
             FeedWindow window,
             Digest last,
+            FeedGap.Handling gapHandling,
             Predicate<Runnable> loader) {
         long startNanos = clock.getNowNanos();
         long fromTime = command.getFromTime();
-        PageWriter writer = new PageWriter(customers, command, window, maxPageBytes);
+        PageWriter writer = new PageWriter(customers, command, window, gapHandling, maxPageBytes);
         List<Digest> recent = fromTime == 0
                 ? null
                 : recentChanges.findDigests(
@@ -81,7 +84,10 @@ final class WindowReader {
         ChangePage.Builder page = writer.finishPage()
                 .setEndsWindow(finishedCount == digests.size()
                         && (digests.size() < limit || digests.getLast().equals(last)));
-        if (!page.getEndsWindow() && page.getWindow().equals(window)) {
+        FeedGap refusedGap = writer.findRefusedGap();
+        if (refusedGap != null && page.getEventsCount() == 0) {
+            return Response.newBuilder().setFailure(refusedGap.toFailure());
+        } else if (!page.getEndsWindow() && page.getWindow().equals(window)) {
             return null;
         }
         counters.count(Counter.FEED_EVENTS_SENT, page.getEventsCount());
@@ -89,7 +95,7 @@ final class WindowReader {
             counters.count(Counter.FEED_CUSTOMERS_SCANNED, finishedCount);
             page.getWindowBuilder().setScansIndex(true);
         }
-        return page;
+        return Response.newBuilder().setChangePage(page);
     }
 
     /** Returns {@code recent} with the postponed customers in its range, which ends at {@code last} unless it has the maximum size. */

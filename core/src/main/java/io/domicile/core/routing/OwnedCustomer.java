@@ -1,5 +1,6 @@
 package io.domicile.core.routing;
 
+import io.domicile.core.state.WriteAgeWriter;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.AdmissionContext;
 import io.domicile.core.customer.ExpiryContext;
@@ -63,6 +64,9 @@ public final class OwnedCustomer implements AdmissionContext, ExpiryContext {
     private final HeaderView nextHeader = new HeaderView();
     private boolean hasNextHeader;
     private long nextSequenceOffset;
+
+    /** That of the header which {@link #nextHeader} follows. */
+    private long lastWriteTime;
 
     /** A lookup since {@link #readState} has found no proposal. */
     private boolean hasNoProposal;
@@ -267,6 +271,7 @@ public final class OwnedCustomer implements AdmissionContext, ExpiryContext {
         hasNextHeader = true;
         Proposals.Proposal pending = findLastProposal();
         nextHeader.copyFrom(pending != null ? getProposals().readHeader(pending) : header);
+        lastWriteTime = nextHeader.getLastWriteTime();
         SteadyClock clock = customers.getSteadyClock();
         // The watermark runs only where the customer resides, so no time counts in two jurisdictions.
         long elapsedMillis = Customers.isResident(getPlacement()) && !customers.areWatermarksPaused()
@@ -278,6 +283,7 @@ public final class OwnedCustomer implements AdmissionContext, ExpiryContext {
         nextHeader
                 .setPlacement(null)
                 .setJournalExpiryMillis(0)
+                .setWriteAgeMicros(0)
                 .setFirstDeadlineMillis(Deadlines.decodeFirstDeadline(nextHeader.getFirstDeadlineMillis()))
                 .setVersion(computeBaseVersion(nextHeader.getVersion()))
                 .setSequence(nextHeader.getSequence() + nextSequenceOffset + 1)
@@ -517,6 +523,11 @@ public final class OwnedCustomer implements AdmissionContext, ExpiryContext {
             }
             entry.wrapChange(leader.getTerm(), extended, journalRetentionSeconds);
         }
+        WriteAgeWriter ageWriter = customers.getWriteAgeWriter();
+        if (journalRetentionSeconds != 0 && ageWriter.needsWriteAge(entry.getChange(), getPlacement())) {
+            entry.wrapChange(
+                    leader.getTerm(), ageWriter.addWriteAge(entry.getChange(), lastWriteTime), journalRetentionSeconds);
+        }
         ChangeView change = entry.getChange();
         boolean raisesGeneration = change.getHeader().getGeneration() != header.getGeneration();
         if ((change.isClear() || change.rewritesRecords()) ? !change.getHeader().hasPlacement() : raisesGeneration) {
@@ -524,12 +535,14 @@ public final class OwnedCustomer implements AdmissionContext, ExpiryContext {
         }
         if (!ChangeSizes.isStorable(change)) {
             entry.clear();
+            ageWriter.clear();
             throw new IllegalArgumentException(
                     "the store cannot hold a change of " + encodedChange.getLength() + " bytes");
         }
         beginEffect();
         getProposals().add(leader.propose(entry), change, completion);
         entry.clear();
+        ageWriter.clear();
         hasNoProposal = false;
     }
 

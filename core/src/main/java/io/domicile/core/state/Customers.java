@@ -59,6 +59,7 @@ public final class Customers {
     private final HybridClock hybridClock;
     private final IntSupplier journalRetentionSeconds;
     private final BooleanSupplier isSearchPending;
+    private final WriteAgeWriter writeAgeWriter;
     private final JournalWriter journalWriter = new JournalWriter();
     private final ReplacedRecordWriter replacedRecordWriter = new ReplacedRecordWriter();
     private final Map<Digest, List<ChangeObserver>> observers = new HashMap<>();
@@ -83,7 +84,9 @@ public final class Customers {
             SteadyClock steadyClock,
             HybridClock hybridClock,
             IntSupplier journalRetentionSeconds,
+            BooleanSupplier storesWriteAges,
             BooleanSupplier isSearchPending) {
+        writeAgeWriter = new WriteAgeWriter(storesWriteAges);
         this.isSearchPending = isSearchPending;
         this.journalRetentionSeconds = journalRetentionSeconds;
         this.store = store;
@@ -137,6 +140,10 @@ public final class Customers {
 
     public HybridClock getHybridClock() {
         return hybridClock;
+    }
+
+    public WriteAgeWriter getWriteAgeWriter() {
+        return writeAgeWriter;
     }
 
     public ReplacedRecordWriter getReplacedRecordWriter() {

@@ -82,6 +82,10 @@ final class JournalWriter {
         } else if (isReplacement(previous, change)) {
             // A clearing change may skip its predecessors, so its record must not depend on the preceding header.
             valueWriter.writeVarint(JournalRecord.KIND_FIELD_NUMBER, JournalKind.JOURNAL_KIND_REPLACEMENT_VALUE);
+            // Release 0.5.0 derives neither field, and sees no header with a write age.
+            long writeAgeMicros = change.getHeader().getWriteAgeMicros();
+            valueWriter.writeVarint(JournalRecord.WRITE_AGE_MICROS_FIELD_NUMBER, writeAgeMicros);
+            valueWriter.writeBool(JournalRecord.IS_PURGE_FIELD_NUMBER, writeAgeMicros != 0 && change.rewritesRecords());
         } else {
             valueWriter.writeFixed64(JournalRecord.PREVIOUS_TIME_FIELD_NUMBER, previous.getCommitTime());
             valueWriter.writeVarint(JournalRecord.VERSION_INCREASE_FIELD_NUMBER, version - previous.getVersion());

@@ -24,6 +24,7 @@ public final class HeaderView {
     private long commitTime;
     private long firstDeadlineMillis;
     private long journalExpiryMillis;
+    private long writeAgeMicros;
     private int generation;
     private boolean hasUnfinishedMoves;
     private @Nullable Placement placement;
@@ -110,6 +111,20 @@ public final class HeaderView {
         return this;
     }
 
+    public long getWriteAgeMicros() {
+        return writeAgeMicros;
+    }
+
+    public HeaderView setWriteAgeMicros(long writeAgeMicros) {
+        this.writeAgeMicros = writeAgeMicros;
+        return this;
+    }
+
+    /** Returns a commit time after which no user record has changed while the customer resided here, or 0 if none ever has. */
+    public long getLastWriteTime() {
+        return commitTime - writeAgeMicros;
+    }
+
     public int getGeneration() {
         return generation;
     }
@@ -170,6 +185,7 @@ public final class HeaderView {
         commitTime = other.commitTime;
         firstDeadlineMillis = other.firstDeadlineMillis;
         journalExpiryMillis = other.journalExpiryMillis;
+        writeAgeMicros = other.writeAgeMicros;
         work = other.work;
         return this;
     }
@@ -187,6 +203,7 @@ public final class HeaderView {
         commitTime = header.getCommitTime();
         firstDeadlineMillis = header.getFirstDeadlineMillis();
         journalExpiryMillis = header.getJournalExpiryMillis();
+        writeAgeMicros = header.getWriteAgeMicros();
         work = header.hasWork() ? header.getWork() : null;
         return this;
     }
@@ -224,6 +241,7 @@ public final class HeaderView {
                     firstDeadlineMillis = reader.readVarint();
                 case (CustomerHeader.JOURNAL_EXPIRY_MILLIS_FIELD_NUMBER << 3) | VARINT ->
                     journalExpiryMillis = reader.readVarint();
+                case (CustomerHeader.WRITE_AGE_MICROS_FIELD_NUMBER << 3) | VARINT -> writeAgeMicros = reader.readVarint();
                 default -> reader.skipField(tag);
             }
         }
@@ -254,6 +272,7 @@ public final class HeaderView {
         }
         writer.writeVarint(CustomerHeader.FIRST_DEADLINE_MILLIS_FIELD_NUMBER, firstDeadlineMillis);
         writer.writeVarint(CustomerHeader.JOURNAL_EXPIRY_MILLIS_FIELD_NUMBER, journalExpiryMillis);
+        writer.writeVarint(CustomerHeader.WRITE_AGE_MICROS_FIELD_NUMBER, writeAgeMicros);
         writer.writeFixed64(CustomerHeader.CLOCK_READING_FIELD_NUMBER, clockReading);
     }
 
@@ -269,6 +288,7 @@ public final class HeaderView {
                 .setClockReading(clockReading)
                 .setFirstDeadlineMillis(firstDeadlineMillis)
                 .setJournalExpiryMillis(journalExpiryMillis)
+                .setWriteAgeMicros(writeAgeMicros)
                 .setCommitTime(commitTime);
         if (work != null) {
             header.setWork(work);

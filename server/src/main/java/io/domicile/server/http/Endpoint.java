@@ -151,7 +151,7 @@ enum Endpoint {
             case PUT_RECORD -> List.of("keep_home", "ttl_seconds");
             case DELETE_RECORD, TRANSACT_ACROSS -> List.of("keep_home");
             case GET_CUSTOMER, GET_MOVE -> List.of("consistency");
-            case READ_CHANGES -> List.of("cursor");
+            case READ_CHANGES -> List.of("cursor", "accept_gaps");
             case READ_CUSTOMER_CHANGES -> List.of("after_version");
             case LIST_CUSTOMERS -> List.of("cursor", "limit", "slice", "quarantined");
             case ERASE_CUSTOMER, PURGE_CUSTOMER, REHOME, START_MOVE -> List.of("expected_epoch");

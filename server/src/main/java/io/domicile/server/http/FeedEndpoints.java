@@ -1,5 +1,6 @@
 package io.domicile.server.http;
 
+import io.domicile.client.GapPolicy;
 import static io.domicile.server.http.Responses.createJsonResponse;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** The part of the {@link Gateway} for the change feed. */
 record FeedEndpoints(DomicileClient client) {
     @RefusesNull
-    record FeedJson(String from, @Nullable Integer rangeCount) {}
+    record FeedJson(String from, @Nullable Integer rangeCount, @Nullable Boolean acceptGaps) {}
 
     record CursorsJson(List<String> cursors) {}
 
@@ -39,12 +40,13 @@ record FeedEndpoints(DomicileClient client) {
             case "snapshot" -> FeedStart.SNAPSHOT;
             default -> throw RequestHead.reportInvalid("from must be now or snapshot");
         };
-        return (feed.rangeCount() == null ? client.openFeed(start) : client.openFeed(start, feed.rangeCount()))
+        GapPolicy gaps = selectGapPolicy(Boolean.TRUE.equals(feed.acceptGaps()));
+        return (feed.rangeCount() == null ? client.openFeed(start, gaps) : client.openFeed(start, feed.rangeCount(), gaps))
                 .thenApply(cursors -> createJsonResponse(OK, new CursorsJson(cursors)));
     }
 
     CompletableFuture<FullHttpResponse> readChanges(RequestHead head) {
-        return client.readChanges(head.requireFeedCursor())
+        return client.readChanges(head.requireFeedCursor(), selectGapPolicy(head.parseFlag("accept_gaps")))
                 .thenCompose(page -> PageEncoder.encodePage(head, PageEncoder.estimateBytes(page.events()), () -> {
                     head.setServedCustomerIds(listCustomerIds(page.events()));
                     return new PageJson(
@@ -61,12 +63,16 @@ record FeedEndpoints(DomicileClient client) {
                                 encodeEvents(page.changes()), page.hasGap(), page.version(), page.hasMore())));
     }
 
+    private static GapPolicy selectGapPolicy(boolean acceptsGaps) {
+        return acceptsGaps ? GapPolicy.ACCEPT : GapPolicy.FAIL;
+    }
+
     private static List<String> listCustomerIds(List<FeedEvent> events) {
         return events.stream()
                 .flatMap(event -> switch (event) {
                     case FeedEvent.Change change -> Stream.of(change.customerId());
                     case FeedEvent.Snapshot snapshot -> snapshot.customerId().stream();
-                    case FeedEvent.Departure _ -> Stream.<String>empty();
+                    case FeedEvent.Departure _, FeedEvent.Gap _ -> Stream.<String>empty();
                 })
                 .toList();
     }

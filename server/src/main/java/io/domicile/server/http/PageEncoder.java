@@ -43,7 +43,7 @@ final class PageEncoder {
         return switch (event) {
             case FeedEvent.Change change -> change.mutations();
             case FeedEvent.Snapshot snapshot -> snapshot.mutations();
-            case FeedEvent.Departure _ -> List.of();
+            case FeedEvent.Departure _, FeedEvent.Gap _ -> List.of();
         };
     }
 }

@@ -226,7 +226,7 @@ final class RequestHead {
         return parameters.getOrDefault(name, List.of("")).getFirst();
     }
 
-    private boolean parseFlag(String name) {
+    boolean parseFlag(String name) {
         return switch (getParameter(name)) {
             case "true", "1" -> true;
             case "false", "0", "" -> false;

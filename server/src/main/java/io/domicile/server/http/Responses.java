@@ -124,7 +124,7 @@ final class Responses {
             case TOO_LARGE -> HttpResponseStatus.REQUEST_ENTITY_TOO_LARGE;
             case RECORD_NOT_FOUND, CUSTOMER_NOT_FOUND -> HttpResponseStatus.NOT_FOUND;
             case CUSTOMER_EXISTS, MOVE_IN_PROGRESS, HOLD_ACTIVE -> HttpResponseStatus.CONFLICT;
-            case CONDITION_FAILED -> HttpResponseStatus.PRECONDITION_FAILED;
+            case CONDITION_FAILED, FEED_GAP -> HttpResponseStatus.PRECONDITION_FAILED;
             case RECORDS_DAMAGED -> HttpResponseStatus.INTERNAL_SERVER_ERROR;
             case IDEMPOTENCY_MISMATCH, WRITE_UNDONE -> HttpResponseStatus.UNPROCESSABLE_ENTITY;
             case WRONG_JURISDICTION -> HttpResponseStatus.MISDIRECTED_REQUEST;

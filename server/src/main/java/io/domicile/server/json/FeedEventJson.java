@@ -1,5 +1,6 @@
 package io.domicile.server.json;
 
+import java.util.Locale;
 import io.domicile.client.FeedEvent;
 import java.time.Instant;
 import java.util.Base64;
@@ -18,7 +19,10 @@ public record FeedEventJson(
         @Nullable Boolean first,
         @Nullable Boolean last,
         @Nullable Long completeTime,
-        @Nullable String destinationJurisdiction) {
+        @Nullable String destinationJurisdiction,
+        @Nullable Long afterTime,
+        @Nullable Long endTime,
+        @Nullable String cause) {
     /** A put, or a deletion, which has no value. */
     public record MutationJson(
             String op,
@@ -57,7 +61,8 @@ public record FeedEventJson(
                         event.version(),
                         event.time(),
                         MutationJson.listOf(change.mutations()),
-                        change.transaction().orElse(null),
+                        change.transaction().orElse(null), null, null,
+                        null,
                         null,
                         null,
                         null,
@@ -73,7 +78,8 @@ public record FeedEventJson(
                         null,
                         page.isFirst(),
                         page.isLast(),
-                        page.isLast() ? Long.valueOf(page.completeTime()) : null,
+                        page.isLast() ? Long.valueOf(page.completeTime()) : null, null, null,
+                        null,
                         null);
             case FeedEvent.Departure departure ->
                 new FeedEventJson(
@@ -87,7 +93,22 @@ public record FeedEventJson(
                         null,
                         null,
                         null,
-                        departure.destinationJurisdiction().orElse(null));
+                        departure.destinationJurisdiction().orElse(null), null, null,
+                        null);
+            case FeedEvent.Gap gap ->
+                new FeedEventJson(
+                        "gap",
+                        null,
+                        digest,
+                        event.version(),
+                        event.time(),
+                        List.of(),
+                        null,
+                        null,
+                        null,
+                        null,
+                        null,
+                        gap.afterTime(), gap.endTime(), gap.cause().name().toLowerCase(Locale.ROOT));
         };
     }
 

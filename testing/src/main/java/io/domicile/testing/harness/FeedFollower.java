@@ -1,5 +1,6 @@
 package io.domicile.testing.harness;
 
+import io.domicile.client.GapPolicy;
 import static io.domicile.testing.harness.ClientRetries.callUntilSuccess;
 
 import io.domicile.client.BlockingClient;
@@ -48,7 +49,7 @@ final class FeedFollower {
     private RecordCopy copyFromSnapshot() throws InterruptedException {
         String description = "feed of " + client.getJurisdiction();
         RecordCopy copy = new RecordCopy();
-        String nextCursor = callUntilSuccess(description, () -> client.openFeed(FeedStart.SNAPSHOT, 1))
+        String nextCursor = callUntilSuccess(description, () -> client.openFeed(FeedStart.SNAPSHOT, 1, GapPolicy.ACCEPT))
                 .getFirst();
         while (true) {
             String cursor = nextCursor;

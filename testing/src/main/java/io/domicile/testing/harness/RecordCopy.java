@@ -65,6 +65,7 @@ final class RecordCopy {
     void applyEvent(FeedEvent event) {
         switch (event) {
             case FeedEvent.Departure departure -> removeCustomer(departure.digest());
+            case FeedEvent.Gap _ -> {}
             case FeedEvent.Change change -> applyMutations(change.digest(), change.customerId(), change.mutations());
             case FeedEvent.Snapshot page -> {
                 if (page.isFirst()) {

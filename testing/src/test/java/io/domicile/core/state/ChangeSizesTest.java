@@ -41,6 +41,7 @@ class ChangeSizesTest {
             new SteadyClock(new LocalClock(Clock.SYSTEM, new SplittableRandom(1)), new SplittableRandom(1), null),
             new HybridClock(null, null),
             () -> 0,
+            () -> false,
             () -> false);
 
     @Test

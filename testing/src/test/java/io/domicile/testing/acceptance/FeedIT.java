@@ -1,5 +1,9 @@
 package io.domicile.testing.acceptance;
 
+import io.domicile.client.FeedEvent;
+import io.domicile.client.GapPolicy;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.DomicileException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -77,6 +81,50 @@ class FeedIT {
                         .stdout())
                 .as("files with the deleted value, in any jurisdiction")
                 .isEmpty();
+    }
+
+    @Test
+    void reportsWriteThatErasureHasRemovedThroughEveryInterface() throws IOException {
+        Curl app = new Curl(CLUSTER, "br-1", "app");
+        Curl feed = new Curl(CLUSTER, "br-1", "feed");
+        String[] read = {"read", "--region=br-1", "--from=now", "--checkpoint=" + directory.resolve("feed.json")};
+        app.createCustomer("br:closed");
+        runFeed(read).requireSuccess();
+        String cursor = openFeed(feed);
+        String acceptingCursor = feed.sendRequest("POST", "/v1/feeds", "--data", "{\"from\": \"now\", \"accept_gaps\": true}")
+                .parseBody()
+                .at("/cursors/0")
+                .asText();
+        app.putRecord("br:closed", "payout", "100");
+        CLUSTER.runForJson("customer", "erase", "br:closed", "--wait");
+
+        AtomicReference<String> position = new AtomicReference<>(cursor);
+        ClusterExtension.waitUntil("the read fails", () -> {
+            Curl.Response page = feed.sendRequest("GET", "/v1/changes?cursor=" + position.get());
+            position.set(page.status() == 200 ? page.getField("cursor") : position.get());
+            return page.status() != 200 && page.requireStatus(412).getField("code").equals("feed_gap");
+        });
+        for (String start : List.of(position.get() + "&accept_gaps=true", acceptingCursor)) {
+            List<JsonNode> events = readEvents(feed, new AtomicReference<>(start), 2);
+            assertThat(events).map(event -> event.required("type").asText()).containsExactly("gap", "departed");
+            assertThat(events.getFirst().required("cause").asText()).isEqualTo("erased");
+            assertThat(events.getFirst().required("end_time").asLong())
+                    .isGreaterThan(events.getFirst().required("after_time").asLong());
+        }
+        try (DomicileClient client = CLUSTER.openClient("br-1", "feed")) {
+            assertThatThrownBy(() -> client.asBlocking().readChanges(position.get()))
+                    .isInstanceOfSatisfying(
+                            DomicileException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.FEED_GAP));
+            assertThat(client.asBlocking().readChanges(position.get(), GapPolicy.ACCEPT).events())
+                    .first()
+                    .isInstanceOfSatisfying(FeedEvent.Gap.class, gap -> assertThat(gap.digest())
+                            .isEqualTo(client.computeDigest("br:closed")));
+        }
+        assertThat(runFeed(read).stderr()).contains("feed_gap", "it was erased");
+        assertThat(runFeed(Stream.concat(Stream.of(read), Stream.of("--accept-gaps")).toArray(String[]::new))
+                        .requireSuccess()
+                        .stdout())
+                .containsSubsequence("\"type\":\"gap\"", "\"type\":\"departed\"");
     }
 
     @Test

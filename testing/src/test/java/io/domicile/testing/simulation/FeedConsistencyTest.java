@@ -1,5 +1,6 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.protocol.wire.ChangeEventType;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -30,7 +31,7 @@ class FeedConsistencyTest {
             script.write(EU, "key", "new");
             Runnable repair = FeedTest.damageAllReplicas(script);
             script.runForMillis(2_000);
-            List<ChangeEvent> events = new ArrayList<>(readPage(script, cursor).events());
+            List<ChangeEvent> events = new ArrayList<>(readPage(script, cursor, true).events());
             assertThat(events).isNotEmpty();
             repair.run();
             script.waitUntil(() -> script.getHealth().listProblems().isEmpty());
@@ -117,7 +118,8 @@ class FeedConsistencyTest {
             backups.startRestore(script.customer, backups.waitForRestorePoint(EU), /* commandNonce= */ 1);
 
             assertThat(readEvents(script, cursor))
-                    .filteredOn(event -> event.getCustomerId().isEmpty())
+                    .filteredOn(event -> event.getType() == ChangeEventType.CHANGE_EVENT_TYPE_SNAPSHOT
+                            && event.getCustomerId().isEmpty())
                     .isNotEmpty()
                     .allMatch(ChangeEvent::getFirst);
         });
@@ -136,7 +138,7 @@ class FeedConsistencyTest {
 
             List<ChangeEvent> events = new ArrayList<>();
             while (cursor.getResolvedTime() == 0) {
-                FeedCollector.Page page = readPage(script, cursor);
+                FeedCollector.Page page = readPage(script, cursor, true);
                 events.addAll(page.events());
                 cursor = page.cursor();
             }
@@ -173,7 +175,7 @@ class FeedConsistencyTest {
         assertThat(FeedPosition.getEarliestCutTime(cursor)).isBetween(minTime, cursor.getResolvedTime());
     }
 
-    private static FeedCursor openFeed(FaultScript script, boolean startsWithSnapshot) {
+    static FeedCursor openFeed(FaultScript script, boolean startsWithSnapshot) {
         return FeedTest.awaitResult(
                         script,
                         FeedCollector.openFeed(
@@ -185,13 +187,17 @@ class FeedConsistencyTest {
         return readToPresent(script, startCursor).events();
     }
 
-    /** Reads until the resolved time has passed the present time, and joins the pages. */
     private static FeedCollector.Page readToPresent(FaultScript script, FeedCursor startCursor) {
+        return readToPresent(script, startCursor, /* acceptsGaps= */ true);
+    }
+
+    /** Reads until the resolved time has passed the present time, and joins the pages. */
+    static FeedCollector.Page readToPresent(FaultScript script, FeedCursor startCursor, boolean acceptsGaps) {
         long endTime = (ExpirySteps.getWallMillis(script) + 1_000) * 1_000;
         List<ChangeEvent> events = new ArrayList<>();
         FeedCursor[] cursor = {startCursor};
         script.waitUntil(() -> {
-            FeedCollector.Page page = readPage(script, cursor[0]);
+            FeedCollector.Page page = readPage(script, cursor[0], acceptsGaps);
             events.addAll(page.events());
             cursor[0] = page.cursor();
             return cursor[0].getResolvedTime() >= endTime;
@@ -199,8 +205,8 @@ class FeedConsistencyTest {
         return new FeedCollector.Page(events, cursor[0]);
     }
 
-    private static FeedCollector.Page readPage(FaultScript script, FeedCursor cursor) {
-        FeedCollector collector = new FeedCollector(script.cluster.maps.getTopology(), createSender(script), cursor);
+    private static FeedCollector.Page readPage(FaultScript script, FeedCursor cursor, boolean acceptsGaps) {
+        FeedCollector collector = new FeedCollector(script.cluster.maps.getTopology(), createSender(script), cursor, acceptsGaps);
         script.cluster.environment.events.scheduleMillis(FeedCollector.POLL_MILLIS, collector::expirePage);
         return FeedTest.awaitResult(script, collector.collectPage());
     }

@@ -1,5 +1,8 @@
 package io.domicile.testing.simulation;
 
+import io.domicile.protocol.wire.ChangeEventType;
+import io.domicile.protocol.FeatureSet;
+import java.util.HashMap;
 import static io.domicile.testing.simulation.Draws.drawChance;
 import static io.domicile.testing.simulation.Draws.drawElement;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
@@ -32,7 +35,7 @@ import java.util.stream.LongStream;
 
 /**
  * Reads one jurisdiction's feed into {@link FeedCopy}s. It pauses, ends pages early, discards some, and sends each request through
- * either client, so its windows and snapshots continue on other replicas.
+ * either client, so its windows and snapshots continue on other replicas. It accepts gaps only from a {@code feed_gap} to the next gap event.
  */
 final class FeedConsumer implements FeedCollector.Sender {
     private static final int MIN_PAUSE_BOUND_MILLIS = 20;
@@ -55,12 +58,17 @@ final class FeedConsumer implements FeedCollector.Sender {
     private final SplittableRandom random;
     private final AppliedHistory history;
     private final Map<Digest, FeedCopy> copies = new LinkedHashMap<>();
+
+    /** It is empty below feature level 3, where the feed has no gaps. */
+    private final Map<Digest, FeedGapChecker> gapCheckers = new HashMap<>();
+
     private boolean startsWithSnapshot;
     private FeedCursor cursor;
     private int maxPauseMillis;
     private Failure lastFailure;
     private int outdatedIncarnation = -1;
     private boolean isPaused;
+    private boolean acceptsGaps;
     private boolean wasDisabledAtRequest;
     private boolean endsPagesInSnapshots;
     private FeedCollector collector;
@@ -123,7 +131,7 @@ final class FeedConsumer implements FeedCollector.Sender {
                     FeedCollector.openFeed(topology, this, startsWithSnapshot, 1),
                     cursors -> startFeed(cursors.getFirst()));
         } else {
-            collector = new FeedCollector(topology, this, cursor);
+            collector = new FeedCollector(topology, this, cursor, acceptsGaps);
             events.scheduleMillis(drawLogUniform(random, 1, (int) FeedCollector.POLL_MILLIS), collector::expirePage);
             awaitResult(collector.collectPage(), page -> {
                 if (!isPaused && !drawChance(random, DISCARD_PROBABILITY)) {
@@ -214,6 +222,12 @@ final class FeedConsumer implements FeedCollector.Sender {
         lastFailure = failure;
         cluster.environment.trace(TraceLevel.EVENTS, () -> "FEED " + jurisdiction + " fails: " + failure.getDetail());
         boolean isOutdated = failure.getDetail().contains("open a new feed");
+        if (failure.getFeedGap()) {
+            cluster.environment.addCount("feed_gap_failures", 1);
+            require(!acceptsGaps, Invariant.FEED, () -> "the feed fails at an accepted gap: " + failure);
+            acceptsGaps = true;
+            return;
+        }
         cluster.environment.addCount(isOutdated ? "feed_cursors_outdated" : "feed_failures", 1);
         boolean isExpected = switch (failure.getCode()) {
             case FAILURE_CODE_UNAVAILABLE, FAILURE_CODE_OVERLOADED, FAILURE_CODE_MOVING -> true;
@@ -239,10 +253,16 @@ final class FeedConsumer implements FeedCollector.Sender {
                 () -> "a cursor was refused without a recovery");
         cursor = start;
         for (Customer customer : cluster.monitor.customers) {
-            long startTime = start.getFromTimeDeltasList().stream()
-                    .limit(topology.getPartition(customer.digest()) + 1)
-                    .reduce(0L, Long::sum);
+            int partition = topology.getPartition(customer.digest());
+            long startTime =
+                    start.getFromTimeDeltasList().stream().limit(partition + 1).reduce(0L, Long::sum);
             copies.put(customer.digest(), new FeedCopy(cluster.environment, history, customer, startTime));
+            if (topology.jurisdictions().get(jurisdiction).features().active().level() >= FeatureSet.RELEASE_0_6_LEVEL) {
+                gapCheckers.put(
+                        customer.digest(),
+                        new FeedGapChecker(
+                                cluster.environment, history, customer, startTime, startTime + start.getMinEndOffsets(partition)));
+            }
         }
     }
 
@@ -252,8 +272,17 @@ final class FeedConsumer implements FeedCollector.Sender {
         for (ChangeEvent event : page.events()) {
             cluster.environment.trace(
                     TraceLevel.REQUESTS, () -> "FEED " + jurisdiction + ": " + TraceText.describeMessage(event));
-            copies.get(new Digest(event.getDigestHigh(), event.getDigestLow())).applyEvent(event, previousTime);
+            Digest digest = new Digest(event.getDigestHigh(), event.getDigestLow());
+            if (event.getType() == ChangeEventType.CHANGE_EVENT_TYPE_GAP) {
+                require(acceptsGaps, Invariant.FEED, () -> "the feed passes a gap without accept_gaps: " + event);
+            } else {
+                copies.get(digest).applyEvent(event, previousTime);
+            }
+            if (gapCheckers.containsKey(digest)) {
+                gapCheckers.get(digest).checkEvent(event);
+            }
         }
+        acceptsGaps &= page.events().stream().noneMatch(event -> event.getType() == ChangeEventType.CHANGE_EVENT_TYPE_GAP);
         cluster.environment.trace(
                 TraceLevel.REQUESTS, () -> "FEED " + jurisdiction + " is at " + TraceText.describeMessage(cursor));
         long time = cursor.getResolvedTime();

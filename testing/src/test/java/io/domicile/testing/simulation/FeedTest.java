@@ -74,7 +74,7 @@ class FeedTest {
             script.waitUntil(opening::isDone);
             Supplier<List<ChangeEventType>> readFirstPage = () -> {
                 FeedCollector collector =
-                        new FeedCollector(topology, consumer, opening.join().getFirst());
+                        new FeedCollector(topology, consumer, opening.join().getFirst(), false);
                 CompletableFuture<FeedCollector.Page> page = collector.collectPage();
                 script.runForMillis(2_000);
                 collector.expirePage();
@@ -226,7 +226,7 @@ class FeedTest {
             };
             List<String> completeIds = new ArrayList<>();
             Runnable readPages = () -> IntStream.range(0, 4).forEach(_ -> {
-                FeedCollector collector = new FeedCollector(topology, sender, cursor[0]);
+                FeedCollector collector = new FeedCollector(topology, sender, cursor[0], false);
                 script.cluster.environment.events.scheduleMillis(FeedCollector.POLL_MILLIS, collector::expirePage);
                 FeedCollector.Page page = awaitResult(script, collector.collectPage());
                 cursor[0] = page.cursor();

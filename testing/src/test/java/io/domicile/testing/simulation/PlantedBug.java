@@ -269,6 +269,13 @@ enum PlantedBug {
             "if (move.getDepartureTime() >",
             "if (move.getDepartureTime() <= endTime && move.getDepartureTime() >",
             Invariant.FEED),
+    GAP_ONLY_WITHIN_WINDOW(
+            "core.feed.PageWriter", "if (gap.isEmpty() ||", "if (gap.isEmpty() || gap.endTime() > endTime ||", Invariant.FEED),
+    GAP_USES_DEPARTURE_TIME(
+            "core.feed.FeedGap",
+            "afterTime, header.getLastWriteTime(), findCause",
+            "afterTime, header.getCommitTime(), findCause",
+            Invariant.FEED),
     RECENT_CHANGES_SPAN_RESTART("core.state.RecentChanges", "group.coveredTime > fromTime", "false", Invariant.FEED),
     CUT_IGNORES_INTENTS(
             "core.feed.FeedService",

@@ -1,5 +1,6 @@
 package io.domicile.examples.transfer;
 
+import io.domicile.client.GapPolicy;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
@@ -83,7 +84,7 @@ public final class Reconciler {
     /** {@code client} has role feed. */
     public Reconciler(BlockingClient client) {
         this.client = client;
-        cursors = new ArrayList<>(client.openFeed(FeedStart.SNAPSHOT));
+        cursors = new ArrayList<>(client.openFeed(FeedStart.SNAPSHOT, GapPolicy.ACCEPT));
     }
 
     public static void main(String[] arguments) {
@@ -125,6 +126,10 @@ public final class Reconciler {
                 startedRanges.set(range, page.resolvedTime() > 0);
             }
             for (FeedEvent event : page.events()) {
+                if (event instanceof FeedEvent.Gap) {
+                    // A sum needs only the snapshot or the departure that follows.
+                    continue;
+                }
                 Account account = accounts.computeIfAbsent(event.digest(), digest -> new Account());
                 account.pendingEvents.add(event);
                 // No cut precedes the start, so the initial snapshots need not stay in memory.

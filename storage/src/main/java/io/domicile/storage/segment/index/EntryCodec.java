@@ -35,7 +35,8 @@ final class EntryCodec {
     // The fields whose suffixes have the numbers that most headers lack.
     private static final int JOURNAL_EXPIRY_SUFFIX = CLOCK_READING;
     private static final int FIRST_DEADLINE_SUFFIX = LATEST_REQUEST;
-    private static final int SUFFIX_COUNT = 2;
+    private static final int WRITE_AGE_SUFFIX = COMMIT_TIME;
+    private static final int SUFFIX_COUNT = 3;
 
     // The fields of the state.
     private static final int FLAGS = 0;
@@ -62,6 +63,7 @@ final class EntryCodec {
     private int preparedStateLengths;
     private long journalExpiry;
     private long firstDeadline;
+    private long writeAge;
     private int lastPayloadBytes = FIELDS_OFFSET;
 
     EntryCodec(PageMemory memory, Entries entries) {
@@ -79,6 +81,7 @@ final class EntryCodec {
                         PackedFields.readSuffix(memory, address + FIELDS_OFFSET, lengths, JOURNAL_EXPIRY_SUFFIX))
                 .setFirstDeadlineMillis(
                         PackedFields.readSuffix(memory, address + FIELDS_OFFSET, lengths, FIRST_DEADLINE_SUFFIX))
+                .setWriteAgeMicros(PackedFields.readSuffix(memory, address + FIELDS_OFFSET, lengths, WRITE_AGE_SUFFIX))
                 .setGeneration((int) (fields[GENERATION_AND_ATTRIBUTES] >>> Integer.SIZE))
                 .setVersion(fields[VERSION])
                 .setWatermarkMillis(fields[WATERMARK])
@@ -110,6 +113,7 @@ final class EntryCodec {
         PackedFields.writeFields(memory, address + FIELDS_OFFSET, lengths, fields);
         PackedFields.writeSuffix(memory, address + FIELDS_OFFSET, lengths, JOURNAL_EXPIRY_SUFFIX, journalExpiry);
         PackedFields.writeSuffix(memory, address + FIELDS_OFFSET, lengths, FIRST_DEADLINE_SUFFIX, firstDeadline);
+        PackedFields.writeSuffix(memory, address + FIELDS_OFFSET, lengths, WRITE_AGE_SUFFIX, writeAge);
     }
 
     static int computeMaxPayloadBytes(int extentCount) {
@@ -261,8 +265,10 @@ final class EntryCodec {
         fields[CLOCK_READING] = header.getClockReading();
         journalExpiry = header.getJournalExpiryMillis() & PackedFields.MAX_SUFFIX;
         firstDeadline = header.getFirstDeadlineMillis() & PackedFields.MAX_SUFFIX;
+        writeAge = header.getWriteAgeMicros() & PackedFields.MAX_SUFFIX;
         int lengths =
                 PackedFields.addSuffixLength(PackedFields.computeLengths(fields), JOURNAL_EXPIRY_SUFFIX, journalExpiry);
+        lengths = PackedFields.addSuffixLength(lengths, WRITE_AGE_SUFFIX, writeAge);
         return PackedFields.addSuffixLength(lengths, FIRST_DEADLINE_SUFFIX, firstDeadline);
     }
 

@@ -122,6 +122,7 @@ class CustomerIndexTest {
                     .setClockReading(drawNumber())
                     .setFirstDeadlineMillis(drawNumber() >>> Byte.SIZE)
                     .setJournalExpiryMillis(drawNumber() >>> Byte.SIZE)
+                    .setWriteAgeMicros(drawNumber() >>> Byte.SIZE)
                     .build();
             index.writeHeader(customer, new HeaderView().copyFrom(expected.header));
             customer.descriptor = drawNumber();
