@@ -6,6 +6,15 @@
   <module name="FileLength">
     <property name="max" value="800"/>
   </module>
+  <module name="RegexpSingleline">
+    <property name="id" value="sharedThreads"/>
+    <property name="format" value="\.(delayedExecutor|orTimeout|completeOnTimeout|commonPool|parallelStream)\("/>
+    <property name="message" value="An application can block the JVM's shared threads, so the client uses TimerThread."/>
+  </module>
+  <module name="SuppressionSingleFilter">
+    <property name="id" value="sharedThreads"/>
+    <property name="files" value="^(?!.*/(protocol|transport|client-core)/src/main/)"/>
+  </module>
   <module name="TreeWalker">
     <module name="PackageName"/>
     <module name="TypeName"/>

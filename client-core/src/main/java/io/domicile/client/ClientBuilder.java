@@ -1,5 +1,6 @@
 package io.domicile.client;
 
+import java.util.concurrent.Future;
 import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Digester;
@@ -181,11 +182,20 @@ public final class ClientBuilder {
                     Digester.computeFingerprint(secret),
                     isolationCheck));
         }
+        Future<?> endpointWatch = topology == null
+                ? SeedResolver.watchEndpoints(connector, group.next(), endpoints, sharedTopology)
+                : null;
+        Runnable fullCloseAction = () -> {
+            if (endpointWatch != null) {
+                endpointWatch.cancel(false);
+            }
+            closeAction.run();
+        };
         DomicileClient client = new DomicileClient(
                 sharedTopology,
                 secret,
                 location,
-                new CallDispatcher(workers, ownedGroup, closeAction),
+                new CallDispatcher(workers, ownedGroup, fullCloseAction),
                 settings.requestTimeoutMillis());
         client.setKeepHome(keepHome);
         return client;

@@ -1,5 +1,6 @@
 package io.domicile.client;
 
+import io.domicile.transport.TimerThread;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.client.internal.FeedCollector;
 import io.domicile.client.internal.FeedPosition;
@@ -64,8 +65,7 @@ final class FeedReader implements FeedCollector.Sender {
             return CompletableFuture.failedFuture(cursors.reportMalformed("the change feed"));
         }
         FeedCollector collector = new FeedCollector(topology, this, start, gaps == GapPolicy.ACCEPT);
-        CompletableFuture.delayedExecutor(FeedCollector.POLL_MILLIS, TimeUnit.MILLISECONDS)
-                .execute(collector::expirePage);
+        TimerThread.scheduleTask(TimeUnit.MILLISECONDS.toNanos(FeedCollector.POLL_MILLIS), collector::expirePage);
         return sender.unwrapFailure(collector
                 .collectPage()
                 .thenApply(page -> new FeedPage(

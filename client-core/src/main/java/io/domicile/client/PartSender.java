@@ -1,5 +1,6 @@
 package io.domicile.client;
 
+import io.domicile.transport.TimerThread;
 import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.TransactionCoordinator;
 import io.domicile.protocol.Clock;
@@ -33,8 +34,7 @@ final class PartSender {
                         ClientSettings.DEFAULT.maxOutstandingBytes(),
                         ClientSettings.DEFAULT.maxCachedCustomers()),
                 Clock.SYSTEM,
-                (delayNanos, task) -> CompletableFuture.delayedExecutor(delayNanos, TimeUnit.NANOSECONDS, Runnable::run)
-                        .execute(task),
+                TimerThread::scheduleTask,
                 new SecureRandom().nextLong(),
                 digest -> topology.getPartition(digest.high(), digest.low()),
                 call -> dispatcher.dispatchCall(call.getPartition(topology), call),

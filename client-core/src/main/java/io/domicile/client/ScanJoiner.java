@@ -1,5 +1,6 @@
 package io.domicile.client;
 
+import io.domicile.transport.TimerThread;
 import io.domicile.protocol.Limits;
 import java.util.ArrayList;
 import java.util.List;
@@ -57,9 +58,7 @@ final class ScanJoiner {
             page.complete(createPage(first));
             return;
         }
-        var unused = partReader
-                .apply(createNextQuery().withLimit(query.limit() - records.size()))
-                .orTimeout(deadlineNanos - System.nanoTime(), TimeUnit.NANOSECONDS)
+        var unused = TimerThread.addTimeout(partReader.apply(createNextQuery().withLimit(query.limit() - records.size())), deadlineNanos - System.nanoTime())
                 .whenComplete((next, error) -> {
                     if (error == null && next.customerVersion() == first.customerVersion()) {
                         addPart(first, next, page);

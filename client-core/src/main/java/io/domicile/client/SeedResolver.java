@@ -1,5 +1,9 @@
 package io.domicile.client;
 
+import io.domicile.client.internal.SharedTopology;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import io.domicile.transport.Connector;
 import io.domicile.transport.Connector.ClusterDescription;
 import io.domicile.transport.Hosts;
@@ -14,6 +18,11 @@ import java.util.regex.Pattern;
 
 /** Learns the topology from whichever seed endpoint answers first. */
 final class SeedResolver {
+    private static final Logger LOG = LoggerFactory.getLogger(SeedResolver.class);
+
+    /** It exceeds the interval at which a client asks the nodes of its map for a newer one. */
+    private static final long WATCH_INTERVAL_SECONDS = 6;
+
     private static final Pattern ENDPOINT = Pattern.compile("(?<host>\\[[^\\]]+]|[^:/]+):(?<port>[0-9]{1,5})");
 
     private record Endpoint(String host, int port) {}
@@ -21,8 +30,31 @@ final class SeedResolver {
     private SeedResolver() {}
 
     /** Blocks until one endpoint has answered, or all have failed or timed out. */
-    @SuppressWarnings("FutureReturnValueIgnored") // addListener returns the same future.
     static ClusterDescription describeCluster(Connector connector, EventLoop loop, List<String> endpoints) {
+        try {
+            return askEndpoints(connector, loop, endpoints).join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof DomicileException cause ? cause.copyWithStackTrace() : e;
+        }
+    }
+
+    /** Until the result is canceled, it asks the endpoints again whenever no node of {@code topology} answers, since all may have been replaced. */
+    static Future<?> watchEndpoints(Connector connector, EventLoop loop, List<String> endpoints, SharedTopology topology) {
+        Runnable check = () -> {
+            if (!topology.takeAnswer()) {
+                var unused = askEndpoints(connector, loop, endpoints)
+                        .thenAccept(description -> topology.mergeTopology(description.getTopology()))
+                        .exceptionally(error -> {
+                            LOG.debug("The endpoints have sent no map of this cluster: {}", error.toString());
+                            return null;
+                        });
+            }
+        };
+        return loop.scheduleWithFixedDelay(check, WATCH_INTERVAL_SECONDS, WATCH_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    @SuppressWarnings("FutureReturnValueIgnored") // addListener returns the same future.
+    private static CompletableFuture<ClusterDescription> askEndpoints(Connector connector, EventLoop loop, List<String> endpoints) {
         List<Endpoint> addresses =
                 endpoints.stream().distinct().map(SeedResolver::parseEndpoint).toList();
         CompletableFuture<ClusterDescription> result = new CompletableFuture<>();
@@ -42,11 +74,7 @@ final class SeedResolver {
                 }
             });
         }
-        try {
-            return result.join();
-        } catch (CompletionException e) {
-            throw e.getCause() instanceof DomicileException cause ? cause.copyWithStackTrace() : e;
-        }
+        return result;
     }
 
     /** TLS errors state their reason only in the innermost cause. */

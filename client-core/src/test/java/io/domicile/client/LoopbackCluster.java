@@ -43,6 +43,10 @@ final class LoopbackCluster implements AutoCloseable {
     private static final String HOST = "127.0.0.1";
 
     final Topology topology;
+
+    /** What the nodes tell a client that connects. */
+    volatile Topology servedTopology;
+
     volatile Function<Request, Response.Builder> script;
     volatile boolean isResident = true;
 
@@ -74,6 +78,7 @@ final class LoopbackCluster implements AutoCloseable {
             jurisdictions.add(new Topology.Jurisdiction(jurisdiction, regions));
         }
         topology = new Topology("bank", 4, 2, jurisdictions, List.of());
+        servedTopology = topology;
         for (Topology.Region region : jurisdictions.get(0).regions()) {
             Topology.Node node = region.nodes().get(0);
             EventLoopGroup loops = EventLoops.createGroup(node.name(), 1);
@@ -81,7 +86,7 @@ final class LoopbackCluster implements AutoCloseable {
             TlsContexts tls = TlsContexts.createLocal(issueCredentials(region.name(), "node", node.name()));
             nodeContexts.add(tls);
             Acceptor acceptor =
-                    new Acceptor(tls, () -> topology, new byte[] {1}, shard -> loops.next(), Responder::new);
+                    new Acceptor(tls, () -> servedTopology, new byte[] {1}, shard -> loops.next(), Responder::new);
             reservations.remove(0).close();
             acceptor.bind(loops, new InetSocketAddress(HOST, node.port())).sync();
         }

@@ -1,5 +1,6 @@
 package io.domicile.server;
 
+import io.domicile.server.net.AgentNotifier;
 import static java.util.Objects.requireNonNullElse;
 
 import io.domicile.client.DomicileClient;
@@ -381,6 +382,7 @@ public final class DomicileServer implements AutoCloseable {
             bindPort("health_port", setup.config.healthPort(), address -> api.bindHealthPort(serviceLoop, address));
         }
         gossip.start();
+        new AgentNotifier(handshakeLoops.next(), holder, tls.local(), setup.node.id()).start();
         timers.startRetirements(admin, monitor);
         shards.forEach(shard -> timers.startWorkAgent(shard, client));
         shards.forEach(shard -> timers.startTimeExchange(shard, client));

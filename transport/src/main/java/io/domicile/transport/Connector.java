@@ -162,8 +162,7 @@ public final class Connector {
     /** Asks any node of the own jurisdiction for the topology and the cluster secret, at every address of {@code host}. */
     public Future<ClusterDescription> describeCluster(EventLoop loop, String host, int port) {
         Promise<ClusterDescription> result = loop.newPromise();
-        Dialer.resolveAddresses(loop, host, port)
-                .orTimeout(HANDSHAKE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+        TimerThread.addTimeout(Dialer.resolveAddresses(loop, host, port), TimeUnit.MILLISECONDS.toNanos(HANDSHAKE_TIMEOUT_MILLIS))
                 .thenAcceptAsync(addresses -> requestDescriptions(loop, addresses, result), loop)
                 .exceptionally(error -> {
                     result.tryFailure(

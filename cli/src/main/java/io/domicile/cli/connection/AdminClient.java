@@ -1,5 +1,6 @@
 package io.domicile.cli.connection;
 
+import io.domicile.server.net.HttpCall;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 

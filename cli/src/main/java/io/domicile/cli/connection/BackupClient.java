@@ -1,5 +1,6 @@
 package io.domicile.cli.connection;
 
+import io.domicile.server.net.HttpCall;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.domicile.cli.console.CommandException;
@@ -263,8 +264,7 @@ public final class BackupClient implements AutoCloseable {
                         loops.next(),
                         tls,
                         backup,
-                        AgentApi.PATH,
-                        request.build().toByteArray(),
+                        request.build(),
                         idleCalls)
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }

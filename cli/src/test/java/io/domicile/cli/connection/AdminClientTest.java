@@ -1,5 +1,6 @@
 package io.domicile.cli.connection;
 
+import io.domicile.server.net.HttpCall;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.cli.console.Problems;

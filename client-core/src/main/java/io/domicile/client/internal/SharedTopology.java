@@ -1,9 +1,11 @@
 package io.domicile.client.internal;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import io.domicile.protocol.Topology;
 
 /** The newest map of each jurisdiction that any thread of a client has seen. Thread-safe. */
 public final class SharedTopology {
+    private final AtomicBoolean hasAnswer = new AtomicBoolean();
     private volatile Topology topology;
 
     public SharedTopology(Topology topology) {
@@ -13,6 +15,16 @@ public final class SharedTopology {
     /** Returns the same instance until a map changes. */
     public Topology getTopology() {
         return topology;
+    }
+
+    /** Notes that a node of the map has answered a request for a newer one. */
+    void recordAnswer() {
+        hasAnswer.set(true);
+    }
+
+    /** Returns whether a node of the map has answered since the last call. */
+    public boolean takeAnswer() {
+        return hasAnswer.getAndSet(false);
     }
 
     /**

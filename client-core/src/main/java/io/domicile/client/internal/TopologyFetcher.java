@@ -37,6 +37,7 @@ final class TopologyFetcher {
             Response response = view.toMessage();
             isFetching = false;
             if (response.hasTopologyJson()) {
+                sharedTopology.recordAnswer();
                 candidates.clear();
                 if (!response.getTopologyJson().isEmpty()) {
                     mergeJson(response.getTopologyJson());

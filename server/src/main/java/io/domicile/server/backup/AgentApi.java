@@ -1,5 +1,7 @@
 package io.domicile.server.backup;
 
+import io.domicile.protocol.wire.Empty;
+import io.domicile.server.net.HttpCall;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.domicile.client.DomicileClient;
@@ -54,13 +56,11 @@ import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The HTTP port of an agent, which only the command line uses. An admin or a node of its jurisdiction posts a {@link BackupRequest}. The answer is
+ * The HTTP port of an agent. An admin or a node of its jurisdiction posts a {@link BackupRequest}. The answer is
  * the encoded result, or a problem.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the connection.
 public final class AgentApi {
-    public static final String PATH = "/v1/backup";
-
     private static final int MAX_REQUEST_BYTES = 16 << 10;
 
     private final TlsContexts tls;
@@ -106,6 +106,15 @@ public final class AgentApi {
         }
     }
 
+    /** The map of an agent that needs an announcement lacks the node, so only other requests need its authorization. */
+    private CompletableFuture<? extends MessageLite> answerRequest(Identity caller, BackupRequest request) {
+        if (request.hasAnnouncedNode()) {
+            authorizer.receiveAnnouncement(caller, request.getAnnouncedNode());
+            return CompletableFuture.completedFuture(Empty.getDefaultInstance());
+        }
+        return authorizer.authorizeCaller(caller).thenCompose(_ -> executeRequest(request));
+    }
+
     private CompletableFuture<? extends MessageLite> executeRequest(BackupRequest request) {
         Topology topology = client.getTopology();
         return switch (request.getCommandCase()) {
@@ -119,14 +128,14 @@ public final class AgentApi {
             case REPORTED_SHARD ->
                 getShard(request.getReportedShard())
                         .<BackupReport>callShard((shard, result) -> result.accept(shard.createReport()));
-            case COMMAND_NOT_SET -> throw reportMalformed();
+            case ANNOUNCED_NODE, COMMAND_NOT_SET -> throw reportMalformed();
         };
     }
 
     /** A malformed request has no command. */
     private static BackupRequest parseRequest(FullHttpRequest http) {
         try {
-            return http.uri().equals(PATH)
+            return http.uri().equals(HttpCall.AGENT_PATH)
                     ? BackupRequest.parseFrom(ByteBufUtil.getBytes(http.content()))
                     : BackupRequest.getDefaultInstance();
         } catch (InvalidProtocolBufferException _) {
@@ -188,9 +197,7 @@ public final class AgentApi {
             Objects.requireNonNull(limitEntry).markUsed();
             BackupRequest request = parseRequest(http);
             // The encoding takes a fifth of a page's time, so it does not run on the shard's thread.
-            authorizer
-                    .authorizeCaller(caller)
-                    .thenCompose(_ -> executeRequest(request))
+            answerRequest(caller, request)
                     .whenCompleteAsync(
                             (result, error) -> context.writeAndFlush(
                                             error != null

@@ -1,5 +1,6 @@
 package io.domicile.server.backup;
 
+import io.domicile.protocol.wire.NodeAddress;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
@@ -44,6 +45,10 @@ final class AgentAuthorizer {
     private final Map<String, Boolean> trustByRegion = new HashMap<>();
     private volatile MapState mapState = MapState.UNKNOWN;
     private volatile @Nullable Topology receivedTopology;
+
+    /** No node of the map has answered the last survey. */
+    private volatile boolean isIsolated;
+
     private CompletableFuture<Void> survey = CompletableFuture.completedFuture(null);
 
     AgentAuthorizer(TlsContexts tls, DomicileClient client) {
@@ -67,6 +72,19 @@ final class AgentAuthorizer {
         boolean needsSurvey = caller.role().hasPermission(Permission.RESTORE_DATA) && !isMapSufficient(caller);
         return (needsSurvey ? surveyNodes() : CompletableFuture.completedFuture(null))
                 .thenRun(() -> checkCaller(caller));
+    }
+
+    /** Fetches the map from the {@code address} that a node has announced, but only while all known nodes may have been replaced. */
+    void receiveAnnouncement(Identity caller, NodeAddress address) {
+        if (isIsolated && caller.role() == Role.NODE && !caller.isRevoked(client.getTopology())) {
+            Future<Connector.ClusterDescription> answer =
+                    new Connector(tls).describeCluster(loop, address.getHost(), address.getPort());
+            answer.addListener(_ -> {
+                if (answer.isSuccess()) {
+                    client.updateTopology(answer.getNow().getTopology());
+                }
+            });
+        }
     }
 
     private boolean isMapSufficient(Identity caller) {
@@ -122,6 +140,7 @@ final class AgentAuthorizer {
         Set<Future<Connector.ClusterDescription>> answers = regionsByAnswer.keySet();
         regionsByAnswer.forEach((answer, region) -> answer.addListener(_ -> {
             if (answer.isSuccess()) {
+                isIsolated = false;
                 client.updateTopology(answer.getNow().getTopology());
                 receivedTopology = answer.getNow().getTopology();
                 trustByRegion.merge(region, !answer.getNow().lacksTrustedReplica(), Boolean::logicalOr);
@@ -131,6 +150,7 @@ final class AgentAuthorizer {
                 }
             }
             if (!result.isDone() && answers.stream().allMatch(Future::isDone)) {
+                isIsolated = answers.stream().noneMatch(Future::isSuccess);
                 if (answers.stream().anyMatch(each -> !each.isSuccess() && isRevocation(each.cause()))) {
                     mapState = MapState.REFUSED;
                     trustByRegion.clear();

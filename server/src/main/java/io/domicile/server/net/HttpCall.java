@@ -1,5 +1,6 @@
-package io.domicile.cli.connection;
+package io.domicile.server.net;
 
+import io.domicile.protocol.wire.BackupRequest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.transport.Dialer;
@@ -34,7 +35,9 @@ import org.jspecify.annotations.Nullable;
  * the Java client does.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Every failure completes the result, which closes the connection.
-final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
+public final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
+    public static final String AGENT_PATH = "/v1/backup";
+
     private static final int HANDSHAKE_TIMEOUT_MILLIS = 5_000;
     private static final int MAX_RESPONSE_BYTES = 256 << 20;
 
@@ -50,7 +53,7 @@ final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
     private volatile @Nullable Channel channel;
 
     @SuppressWarnings("ArrayRecordComponent") // Results are never compared.
-    record Result(int status, byte[] body) {}
+    public record Result(int status, byte[] body) {}
 
     private HttpCall(
             TlsContexts tls,
@@ -66,23 +69,22 @@ final class HttpCall extends SimpleChannelInboundHandler<FullHttpResponse> {
     }
 
     /** Sends a GET if {@code body} is empty, and otherwise a POST. {@code onSend} runs before the request leaves. */
-    static CompletableFuture<Result> sendRequest(
+    public static CompletableFuture<Result> sendRequest(
             EventLoop loop, TlsContexts tls, Topology.Node node, String path, byte[] body, Runnable onSend) {
         FullHttpRequest request = createRequest(node.host(), node.httpPort(), path, body);
         return new HttpCall(tls, request, server -> server.role() == Role.NODE, onSend, null)
                 .connectServer(loop, node.host(), node.httpPort());
     }
 
-    /** Uses a connection of {@code idleCalls}, a thread-safe queue for this {@code backup}, or adds one. */
-    static CompletableFuture<Result> sendRequest(
+    /** Uses a connection of {@code idleCalls}, a thread-safe queue for this {@code backup}, or adds one. With null, it uses a new one once. */
+    public static CompletableFuture<Result> sendRequest(
             EventLoop loop,
             TlsContexts tls,
             Topology.Backup backup,
-            String path,
-            byte[] body,
-            Queue<HttpCall> idleCalls) {
-        FullHttpRequest request = createRequest(backup.host(), backup.port(), path, body);
-        HttpCall idleCall = idleCalls.poll();
+            BackupRequest body,
+            @Nullable Queue<HttpCall> idleCalls) {
+        FullHttpRequest request = createRequest(backup.host(), backup.port(), AGENT_PATH, body.toByteArray());
+        HttpCall idleCall = idleCalls == null ? null : idleCalls.poll();
         if (idleCall != null) {
             return idleCall.sendNextRequest(request);
         }
