@@ -1,6 +1,5 @@
 package io.domicile.client;
 
-import java.util.concurrent.Future;
 import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.SharedTopology;
 import io.domicile.protocol.Digester;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package io.domicile.client;
 
-import io.domicile.transport.TimerThread;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.domicile.client.internal.FeedCollector;
 import io.domicile.client.internal.FeedPosition;
@@ -17,6 +16,7 @@ import io.domicile.protocol.wire.ReadCustomerChanges;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionId;
+import io.domicile.transport.TimerThread;
 import java.nio.ByteBuffer;
 import java.util.HexFormat;
 import java.util.List;
@@ -55,7 +55,9 @@ final class FeedReader implements FeedCollector.Sender {
         }
         return sender.unwrapFailure(FeedCollector.openFeed(topology, this, start.equals(FeedStart.SNAPSHOT), rangeCount)
                 .thenApply(starts -> starts.stream()
-                        .map(cursor -> encodeCursor(cursor.toBuilder().setAcceptsGaps(gaps == GapPolicy.ACCEPT).build()))
+                        .map(cursor -> encodeCursor(cursor.toBuilder()
+                                .setAcceptsGaps(gaps == GapPolicy.ACCEPT)
+                                .build()))
                         .toList()));
     }
 
@@ -136,7 +138,8 @@ final class FeedReader implements FeedCollector.Sender {
             case CHANGE_EVENT_TYPE_DEPARTED ->
                 new FeedEvent.Departure(
                         digest, event.getVersion(), event.getTime(), omitEmpty(event.getDestinationJurisdiction()));
-            case CHANGE_EVENT_TYPE_GAP -> new FeedEvent.Gap(digest, event.getAfterTime(), event.getTime(), decodeCause(event));
+            case CHANGE_EVENT_TYPE_GAP ->
+                new FeedEvent.Gap(digest, event.getAfterTime(), event.getTime(), decodeCause(event));
             case UNRECOGNIZED -> throw new IllegalStateException("unknown event type " + event.getTypeValue());
         };
     }

@@ -1,16 +1,15 @@
 package io.domicile.client;
 
-import io.domicile.transport.TimerThread;
 import io.domicile.client.internal.ClientSettings;
 import io.domicile.client.internal.TransactionCoordinator;
 import io.domicile.protocol.Clock;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.Failure;
+import io.domicile.transport.TimerThread;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 
 /** Connects the API's types to a {@link TransactionCoordinator}. Thread-safe. */
 final class PartSender {

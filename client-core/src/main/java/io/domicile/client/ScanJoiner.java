@@ -1,12 +1,11 @@
 package io.domicile.client;
 
-import io.domicile.transport.TimerThread;
 import io.domicile.protocol.Limits;
+import io.domicile.transport.TimerThread;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /**
@@ -58,7 +57,9 @@ final class ScanJoiner {
             page.complete(createPage(first));
             return;
         }
-        var unused = TimerThread.addTimeout(partReader.apply(createNextQuery().withLimit(query.limit() - records.size())), deadlineNanos - System.nanoTime())
+        var unused = TimerThread.addTimeout(
+                        partReader.apply(createNextQuery().withLimit(query.limit() - records.size())),
+                        deadlineNanos - System.nanoTime())
                 .whenComplete((next, error) -> {
                     if (error == null && next.customerVersion() == first.customerVersion()) {
                         addPart(first, next, page);

@@ -1,9 +1,6 @@
 package io.domicile.client;
 
 import io.domicile.client.internal.SharedTopology;
-import java.util.concurrent.TimeUnit;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import io.domicile.transport.Connector;
 import io.domicile.transport.Connector.ClusterDescription;
 import io.domicile.transport.Hosts;
@@ -13,8 +10,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Learns the topology from whichever seed endpoint answers first. */
 final class SeedResolver {
@@ -39,7 +39,8 @@ final class SeedResolver {
     }
 
     /** Until the result is canceled, it asks the endpoints again whenever no node of {@code topology} answers, since all may have been replaced. */
-    static Future<?> watchEndpoints(Connector connector, EventLoop loop, List<String> endpoints, SharedTopology topology) {
+    static Future<?> watchEndpoints(
+            Connector connector, EventLoop loop, List<String> endpoints, SharedTopology topology) {
         Runnable check = () -> {
             if (!topology.takeAnswer()) {
                 var unused = askEndpoints(connector, loop, endpoints)
@@ -54,7 +55,8 @@ final class SeedResolver {
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // addListener returns the same future.
-    private static CompletableFuture<ClusterDescription> askEndpoints(Connector connector, EventLoop loop, List<String> endpoints) {
+    private static CompletableFuture<ClusterDescription> askEndpoints(
+            Connector connector, EventLoop loop, List<String> endpoints) {
         List<Endpoint> addresses =
                 endpoints.stream().distinct().map(SeedResolver::parseEndpoint).toList();
         CompletableFuture<ClusterDescription> result = new CompletableFuture<>();

@@ -32,9 +32,9 @@ class LongRunningClientTest {
             // Like a node with an idle feed, so that empty answers do not fill a page.
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(50));
             return Response.newBuilder()
-                .setChangePage(ChangePage.newBuilder()
-                        .setEndsWindow(true)
-                        .setWindow(FeedWindow.newBuilder().setEndTime(1)));
+                    .setChangePage(ChangePage.newBuilder()
+                            .setEndsWindow(true)
+                            .setWindow(FeedWindow.newBuilder().setEndTime(1)));
         };
     }
 
@@ -57,7 +57,8 @@ class LongRunningClientTest {
                             List.of(new Topology.Node(node.id(), node.name(), node.host(), closedPort, 0, 0)));
                 })
                 .toList();
-        cluster.servedTopology = cluster.topology.withJurisdiction(new Topology.Jurisdiction("eu", goneRegions, 1, List.of()));
+        cluster.servedTopology =
+                cluster.topology.withJurisdiction(new Topology.Jurisdiction("eu", goneRegions, 1, List.of()));
         try (DomicileClient client = cluster.createBuilder().build()) {
             assertThat(client.openFeed(FeedStart.NOW)).failsWithin(Duration.ofSeconds(30));
 
@@ -86,7 +87,8 @@ class LongRunningClientTest {
             for (int index = 0; index < Math.max(2, ForkJoinPool.getCommonPoolParallelism()); index++) {
                 ForkJoinPool.commonPool().execute(blockingTask);
             }
-            CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run).execute(blockingTask);
+            CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(blockingTask);
 
             assertThat(client.readChanges(cursor)).succeedsWithin(Duration.ofSeconds(20));
         } finally {

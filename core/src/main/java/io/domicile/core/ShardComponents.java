@@ -1,6 +1,5 @@
 package io.domicile.core;
 
-import io.domicile.protocol.FeatureSet;
 import com.google.protobuf.ByteString;
 import io.domicile.core.command.ResponseWriter;
 import io.domicile.core.expiry.ExpirySweeper;
@@ -68,6 +67,7 @@ import io.domicile.core.state.WaitList;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.time.MedianClock;
 import io.domicile.core.transaction.LinkReader;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.wire.Volume;
 import io.domicile.storage.RecordStore;
 import io.domicile.storage.WriteAheadLog;
@@ -156,8 +156,13 @@ final class ShardComponents {
         hybridClock =
                 new HybridClock(new MedianClock(clock, localShard.getNodeId(), localShard.getRegion()), durability);
         IntSupplier journalRetentionSeconds = () -> localShard.getJurisdiction().feedRetentionSeconds();
-        customers =
-                new Customers(store, steadyClock, hybridClock, journalRetentionSeconds, () -> localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL), incarnations::isSearchPending);
+        customers = new Customers(
+                store,
+                steadyClock,
+                hybridClock,
+                journalRetentionSeconds,
+                () -> localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL),
+                incarnations::isSearchPending);
         peers = new Peers(localShard, settings, clock, counters, network, log, durability, incarnations, session);
         partitions = new Partitions(localShard, store);
 

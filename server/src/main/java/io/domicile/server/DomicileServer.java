@@ -1,6 +1,5 @@
 package io.domicile.server;
 
-import io.domicile.server.net.AgentNotifier;
 import static java.util.Objects.requireNonNullElse;
 
 import io.domicile.client.DomicileClient;
@@ -25,6 +24,7 @@ import io.domicile.server.metrics.Logging;
 import io.domicile.server.metrics.NodeMetrics;
 import io.domicile.server.metrics.NodeMonitor;
 import io.domicile.server.metrics.ProcessMeter;
+import io.domicile.server.net.AgentNotifier;
 import io.domicile.server.net.LeaseService;
 import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.MapGossip;

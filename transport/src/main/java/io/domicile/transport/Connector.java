@@ -162,7 +162,9 @@ public final class Connector {
     /** Asks any node of the own jurisdiction for the topology and the cluster secret, at every address of {@code host}. */
     public Future<ClusterDescription> describeCluster(EventLoop loop, String host, int port) {
         Promise<ClusterDescription> result = loop.newPromise();
-        TimerThread.addTimeout(Dialer.resolveAddresses(loop, host, port), TimeUnit.MILLISECONDS.toNanos(HANDSHAKE_TIMEOUT_MILLIS))
+        TimerThread.addTimeout(
+                        Dialer.resolveAddresses(loop, host, port),
+                        TimeUnit.MILLISECONDS.toNanos(HANDSHAKE_TIMEOUT_MILLIS))
                 .thenAcceptAsync(addresses -> requestDescriptions(loop, addresses, result), loop)
                 .exceptionally(error -> {
                     result.tryFailure(

@@ -1,6 +1,5 @@
 package io.domicile.bench.load;
 
-import io.domicile.client.GapPolicy;
 import io.domicile.bench.BenchCluster;
 import io.domicile.bench.check.Customer;
 import io.domicile.bench.check.FeedModel;
@@ -11,6 +10,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.FeedEvent;
 import io.domicile.client.FeedPage;
 import io.domicile.client.FeedStart;
+import io.domicile.client.GapPolicy;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
 import io.domicile.transport.EventLoops;

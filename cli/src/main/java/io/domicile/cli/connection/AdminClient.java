@@ -1,6 +1,5 @@
 package io.domicile.cli.connection;
 
-import io.domicile.server.net.HttpCall;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,6 +11,7 @@ import io.domicile.server.admin.ClusterStatus;
 import io.domicile.server.http.HttpApi;
 import io.domicile.server.json.ProblemJson;
 import io.domicile.server.json.StrictJson;
+import io.domicile.server.net.HttpCall;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.TlsContexts;

@@ -1,6 +1,5 @@
 package io.domicile.cli.connection;
 
-import io.domicile.server.net.HttpCall;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import io.domicile.cli.console.CommandException;
@@ -17,9 +16,9 @@ import io.domicile.protocol.wire.BackupReport;
 import io.domicile.protocol.wire.BackupRequest;
 import io.domicile.protocol.wire.BackupVerification;
 import io.domicile.server.admin.BackupHealth;
-import io.domicile.server.backup.AgentApi;
 import io.domicile.server.json.ProblemJson;
 import io.domicile.server.json.StrictJson;
+import io.domicile.server.net.HttpCall;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.TlsContexts;
@@ -260,12 +259,7 @@ public final class BackupClient implements AutoCloseable {
     }
 
     private CompletableFuture<HttpCall.Result> sendRequest(BackupRequest.Builder request, Duration timeout) {
-        return HttpCall.sendRequest(
-                        loops.next(),
-                        tls,
-                        backup,
-                        request.build(),
-                        idleCalls)
+        return HttpCall.sendRequest(loops.next(), tls, backup, request.build(), idleCalls)
                 .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
     }
 

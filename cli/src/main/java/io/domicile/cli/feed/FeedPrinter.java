@@ -1,6 +1,5 @@
 package io.domicile.cli.feed;
 
-import io.domicile.client.GapPolicy;
 import io.domicile.cli.console.CommandException;
 import io.domicile.cli.console.CommandFiles;
 import io.domicile.cli.console.Console;
@@ -10,6 +9,7 @@ import io.domicile.client.BlockingClient;
 import io.domicile.client.FeedEvent;
 import io.domicile.client.FeedPage;
 import io.domicile.client.FeedStart;
+import io.domicile.client.GapPolicy;
 import io.domicile.protocol.Digest;
 import io.domicile.server.json.FeedEventJson;
 import io.domicile.server.json.StrictJson;
@@ -80,7 +80,8 @@ public final class FeedPrinter {
                     new ArrayDeque<>(IntStream.range(0, cursors.size()).boxed().toList());
             while (!openRanges.isEmpty()) {
                 int range = openRanges.remove();
-                FeedPage page = Retries.sendRequest(() -> client.readChanges(cursors.get(range), acceptsGaps ? GapPolicy.ACCEPT : GapPolicy.FAIL));
+                FeedPage page = Retries.sendRequest(
+                        () -> client.readChanges(cursors.get(range), acceptsGaps ? GapPolicy.ACCEPT : GapPolicy.FAIL));
                 printEvents(console, page.events());
                 if (checkpointFile != null && !page.events().isEmpty()) {
                     OutputFile.syncFile();
@@ -119,7 +120,8 @@ public final class FeedPrinter {
     private static long readCurrentTime(BlockingClient client) {
         FeedPage page = new FeedPage(
                 List.of(),
-                Retries.sendRequest(() -> client.openFeed(FeedStart.NOW, GapPolicy.ACCEPT)).getFirst(),
+                Retries.sendRequest(() -> client.openFeed(FeedStart.NOW, GapPolicy.ACCEPT))
+                        .getFirst(),
                 0,
                 0);
         while (page.resolvedTime() == 0) {

@@ -1,12 +1,12 @@
 package io.domicile.cli.connection;
 
-import io.domicile.server.net.HttpCall;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.cli.console.Problems;
 import io.domicile.protocol.Topology;
 import io.domicile.server.admin.AdminRequest;
 import io.domicile.server.json.StrictJson;
+import io.domicile.server.net.HttpCall;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.domicile.client.internal;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import io.domicile.protocol.Topology;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** The newest map of each jurisdiction that any thread of a client has seen. Thread-safe. */
 public final class SharedTopology {

@@ -72,15 +72,14 @@ record FeedGap(Digest digest, long afterTime, long endTime, GapCause cause) {
     }
 
     Failure toFailure() {
-        String reason =
-                switch (cause) {
-                    case GAP_CAUSE_MOVED -> "it has moved abroad";
-                    case GAP_CAUSE_ERASED -> "it was erased";
-                    case GAP_CAUSE_PURGED -> "it was purged";
-                    case GAP_CAUSE_QUARANTINED -> "it was quarantined, damaged or restored";
-                    case GAP_CAUSE_EXPIRED, UNRECOGNIZED ->
-                        "they are older than the feed's retention, or the feed was disabled";
-                };
+        String reason = switch (cause) {
+            case GAP_CAUSE_MOVED -> "it has moved abroad";
+            case GAP_CAUSE_ERASED -> "it was erased";
+            case GAP_CAUSE_PURGED -> "it was purged";
+            case GAP_CAUSE_QUARANTINED -> "it was quarantined, damaged or restored";
+            case GAP_CAUSE_EXPIRED, UNRECOGNIZED ->
+                "they are older than the feed's retention, or the feed was disabled";
+        };
         String detail = ("the feed lacks the changes of customer %s after %s and up to %s, because %s;"
                         + " to continue without them, repeat the read with accept_gaps")
                 .formatted(digest, HybridTimes.formatTime(afterTime), HybridTimes.formatTime(endTime), reason);

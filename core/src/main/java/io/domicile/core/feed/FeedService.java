@@ -1,6 +1,5 @@
 package io.domicile.core.feed;
 
-import io.domicile.protocol.FeatureSet;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.peer.Session;
 import io.domicile.core.replica.BackupHolders;
@@ -17,6 +16,7 @@ import io.domicile.core.state.Customers;
 import io.domicile.core.state.RecordLoad;
 import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Topology;
@@ -181,11 +181,10 @@ public final class FeedService {
             if (answer != null && command.hasBackup()) {
                 // The median lags after a pause, which must not look like a jump of the commit times.
                 long medianMillis = partition.getHybridClock().getMedianClock().getUpperWallMillis();
-                answer.getChangePageBuilder().setWallTime(TimeUnit.MILLISECONDS.toMicros(Math.max(medianMillis, clock.getWallMillis())));
+                answer.getChangePageBuilder()
+                        .setWallTime(TimeUnit.MILLISECONDS.toMicros(Math.max(medianMillis, clock.getWallMillis())));
             }
-            return answer != null
-                    ? answer
-                    : reportIfOverdue(partition, "could not load or repair a customer in time");
+            return answer != null ? answer : reportIfOverdue(partition, "could not load or repair a customer in time");
         }
 
         private long computeMinClosedTime(ReadChanges command, Partition partition) {
@@ -216,7 +215,8 @@ public final class FeedService {
                         .addAllPostponedDigests(command.getPostponedDigestsList());
             }
             if (command.getOpensFeed()) {
-                return Response.newBuilder().setChangePage(ChangePage.newBuilder().setWindow(window).setEndsWindow(true));
+                return Response.newBuilder()
+                        .setChangePage(ChangePage.newBuilder().setWindow(window).setEndsWindow(true));
             }
             return reader.readPage(
                     partition.getRecentChanges(),

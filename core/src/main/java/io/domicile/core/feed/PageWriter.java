@@ -1,6 +1,5 @@
 package io.domicile.core.feed;
 
-import io.domicile.protocol.wire.GapCause;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.state.Customers;
@@ -13,6 +12,7 @@ import io.domicile.protocol.wire.ChangeEventType;
 import io.domicile.protocol.wire.ChangePage;
 import io.domicile.protocol.wire.DigestHeader;
 import io.domicile.protocol.wire.FeedWindow;
+import io.domicile.protocol.wire.GapCause;
 import io.domicile.protocol.wire.JournalKind;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.ReadChanges;

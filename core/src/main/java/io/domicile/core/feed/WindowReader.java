@@ -1,6 +1,5 @@
 package io.domicile.core.feed;
 
-import io.domicile.protocol.wire.Response;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -11,6 +10,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.wire.ChangePage;
 import io.domicile.protocol.wire.FeedWindow;
 import io.domicile.protocol.wire.ReadChanges;
+import io.domicile.protocol.wire.Response;
 import io.domicile.storage.RecordStore;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;

@@ -1,6 +1,5 @@
 package io.domicile.core.routing;
 
-import io.domicile.core.state.WriteAgeWriter;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.AdmissionContext;
 import io.domicile.core.customer.ExpiryContext;
@@ -18,6 +17,7 @@ import io.domicile.core.state.PartitionEntry;
 import io.domicile.core.state.Proposals;
 import io.domicile.core.state.ReplacedRecordWriter;
 import io.domicile.core.state.SequenceOffsets;
+import io.domicile.core.state.WriteAgeWriter;
 import io.domicile.core.time.MedianClock;
 import io.domicile.core.time.UndecidedClockException;
 import io.domicile.protocol.Deadlines;

@@ -241,7 +241,8 @@ public final class HeaderView {
                     firstDeadlineMillis = reader.readVarint();
                 case (CustomerHeader.JOURNAL_EXPIRY_MILLIS_FIELD_NUMBER << 3) | VARINT ->
                     journalExpiryMillis = reader.readVarint();
-                case (CustomerHeader.WRITE_AGE_MICROS_FIELD_NUMBER << 3) | VARINT -> writeAgeMicros = reader.readVarint();
+                case (CustomerHeader.WRITE_AGE_MICROS_FIELD_NUMBER << 3) | VARINT ->
+                    writeAgeMicros = reader.readVarint();
                 default -> reader.skipField(tag);
             }
         }

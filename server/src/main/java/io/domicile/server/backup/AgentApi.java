@@ -1,7 +1,5 @@
 package io.domicile.server.backup;
 
-import io.domicile.protocol.wire.Empty;
-import io.domicile.server.net.HttpCall;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.MessageLite;
 import io.domicile.client.DomicileClient;
@@ -16,10 +14,12 @@ import io.domicile.protocol.wire.BackupPage;
 import io.domicile.protocol.wire.BackupQuery;
 import io.domicile.protocol.wire.BackupReport;
 import io.domicile.protocol.wire.BackupRequest;
+import io.domicile.protocol.wire.Empty;
 import io.domicile.server.json.ProblemJson;
 import io.domicile.server.json.StrictJson;
 import io.domicile.server.limits.ConnectionLimit;
 import io.domicile.server.limits.PortLimits;
+import io.domicile.server.net.HttpCall;
 import io.domicile.transport.EventLoops;
 import io.domicile.transport.HandshakeException;
 import io.domicile.transport.Identity;

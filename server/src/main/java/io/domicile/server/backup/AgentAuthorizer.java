@@ -1,12 +1,12 @@
 package io.domicile.server.backup;
 
-import io.domicile.protocol.wire.NodeAddress;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.protocol.Permission;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.NodeAddress;
 import io.domicile.server.net.MapGossip;
 import io.domicile.transport.Connector;
 import io.domicile.transport.EventLoops;

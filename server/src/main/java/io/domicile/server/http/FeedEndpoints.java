@@ -1,12 +1,12 @@
 package io.domicile.server.http;
 
-import io.domicile.client.GapPolicy;
 import static io.domicile.server.http.Responses.createJsonResponse;
 import static io.netty.handler.codec.http.HttpResponseStatus.OK;
 
 import io.domicile.client.DomicileClient;
 import io.domicile.client.FeedEvent;
 import io.domicile.client.FeedStart;
+import io.domicile.client.GapPolicy;
 import io.domicile.server.json.FeedEventJson;
 import io.domicile.server.json.RefusesNull;
 import io.domicile.server.json.StrictJson;
@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
 /** The part of the {@link Gateway} for the change feed. */
 record FeedEndpoints(DomicileClient client) {
     @RefusesNull
-    record FeedJson(String from, @Nullable Integer rangeCount, @Nullable Boolean acceptGaps) {}
+    record FeedJson(
+            String from,
+            @Nullable Integer rangeCount,
+            @Nullable Boolean acceptGaps) {}
 
     record CursorsJson(List<String> cursors) {}
 
@@ -41,7 +44,9 @@ record FeedEndpoints(DomicileClient client) {
             default -> throw RequestHead.reportInvalid("from must be now or snapshot");
         };
         GapPolicy gaps = selectGapPolicy(Boolean.TRUE.equals(feed.acceptGaps()));
-        return (feed.rangeCount() == null ? client.openFeed(start, gaps) : client.openFeed(start, feed.rangeCount(), gaps))
+        return (feed.rangeCount() == null
+                        ? client.openFeed(start, gaps)
+                        : client.openFeed(start, feed.rangeCount(), gaps))
                 .thenApply(cursors -> createJsonResponse(OK, new CursorsJson(cursors)));
     }
 

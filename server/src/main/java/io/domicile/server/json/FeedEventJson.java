@@ -1,10 +1,10 @@
 package io.domicile.server.json;
 
-import java.util.Locale;
 import io.domicile.client.FeedEvent;
 import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /** The JSON form of a {@link FeedEvent}. */
@@ -61,7 +61,9 @@ public record FeedEventJson(
                         event.version(),
                         event.time(),
                         MutationJson.listOf(change.mutations()),
-                        change.transaction().orElse(null), null, null,
+                        change.transaction().orElse(null),
+                        null,
+                        null,
                         null,
                         null,
                         null,
@@ -78,7 +80,9 @@ public record FeedEventJson(
                         null,
                         page.isFirst(),
                         page.isLast(),
-                        page.isLast() ? Long.valueOf(page.completeTime()) : null, null, null,
+                        page.isLast() ? Long.valueOf(page.completeTime()) : null,
+                        null,
+                        null,
                         null,
                         null);
             case FeedEvent.Departure departure ->
@@ -93,7 +97,9 @@ public record FeedEventJson(
                         null,
                         null,
                         null,
-                        departure.destinationJurisdiction().orElse(null), null, null,
+                        departure.destinationJurisdiction().orElse(null),
+                        null,
+                        null,
                         null);
             case FeedEvent.Gap gap ->
                 new FeedEventJson(
@@ -108,7 +114,9 @@ public record FeedEventJson(
                         null,
                         null,
                         null,
-                        gap.afterTime(), gap.endTime(), gap.cause().name().toLowerCase(Locale.ROOT));
+                        gap.afterTime(),
+                        gap.endTime(),
+                        gap.cause().name().toLowerCase(Locale.ROOT));
         };
     }
 

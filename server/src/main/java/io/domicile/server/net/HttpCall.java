@@ -1,8 +1,8 @@
 package io.domicile.server.net;
 
-import io.domicile.protocol.wire.BackupRequest;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
+import io.domicile.protocol.wire.BackupRequest;
 import io.domicile.transport.Dialer;
 import io.domicile.transport.HandshakeException;
 import io.domicile.transport.Identity;

@@ -1,6 +1,5 @@
 package io.domicile.testing.harness;
 
-import io.domicile.client.GapPolicy;
 import static io.domicile.testing.harness.ClientRetries.callUntilSuccess;
 
 import io.domicile.client.BlockingClient;
@@ -8,6 +7,7 @@ import io.domicile.client.DomicileException;
 import io.domicile.client.ErrorCode;
 import io.domicile.client.FeedPage;
 import io.domicile.client.FeedStart;
+import io.domicile.client.GapPolicy;
 import io.domicile.testing.harness.RunLog.Check;
 
 /** Copies one jurisdiction from its change feed. */
@@ -49,7 +49,8 @@ final class FeedFollower {
     private RecordCopy copyFromSnapshot() throws InterruptedException {
         String description = "feed of " + client.getJurisdiction();
         RecordCopy copy = new RecordCopy();
-        String nextCursor = callUntilSuccess(description, () -> client.openFeed(FeedStart.SNAPSHOT, 1, GapPolicy.ACCEPT))
+        String nextCursor = callUntilSuccess(
+                        description, () -> client.openFeed(FeedStart.SNAPSHOT, 1, GapPolicy.ACCEPT))
                 .getFirst();
         while (true) {
             String cursor = nextCursor;

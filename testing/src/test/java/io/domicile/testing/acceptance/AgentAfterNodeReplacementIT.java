@@ -29,7 +29,8 @@ class AgentAfterNodeReplacementIT {
 
         CLUSTER.runLocal("restart", AGENT);
 
-        assertThat(CLUSTER.runForJson("customer", "erase", "eu:ada", "--wait", "--timeout=90").toString())
+        assertThat(CLUSTER.runForJson("customer", "erase", "eu:ada", "--wait", "--timeout=90")
+                        .toString())
                 .contains("\"done\"", AGENT);
     }
 }

@@ -1,9 +1,5 @@
 package io.domicile.testing.acceptance;
 
-import io.domicile.client.FeedEvent;
-import io.domicile.client.GapPolicy;
-import io.domicile.client.ErrorCode;
-import io.domicile.client.DomicileException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +7,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.cli.transfer.Retries;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.DomicileException;
+import io.domicile.client.ErrorCode;
+import io.domicile.client.FeedEvent;
+import io.domicile.client.GapPolicy;
 import io.domicile.client.Operation;
 import io.domicile.client.Part;
 import io.domicile.examples.transfer.Reconciler;
@@ -91,7 +91,8 @@ class FeedIT {
         app.createCustomer("br:closed");
         runFeed(read).requireSuccess();
         String cursor = openFeed(feed);
-        String acceptingCursor = feed.sendRequest("POST", "/v1/feeds", "--data", "{\"from\": \"now\", \"accept_gaps\": true}")
+        String acceptingCursor = feed.sendRequest(
+                        "POST", "/v1/feeds", "--data", "{\"from\": \"now\", \"accept_gaps\": true}")
                 .parseBody()
                 .at("/cursors/0")
                 .asText();
@@ -102,7 +103,8 @@ class FeedIT {
         ClusterExtension.waitUntil("the read fails", () -> {
             Curl.Response page = feed.sendRequest("GET", "/v1/changes?cursor=" + position.get());
             position.set(page.status() == 200 ? page.getField("cursor") : position.get());
-            return page.status() != 200 && page.requireStatus(412).getField("code").equals("feed_gap");
+            return page.status() != 200
+                    && page.requireStatus(412).getField("code").equals("feed_gap");
         });
         for (String start : List.of(position.get() + "&accept_gaps=true", acceptingCursor)) {
             List<JsonNode> events = readEvents(feed, new AtomicReference<>(start), 2);
@@ -114,14 +116,19 @@ class FeedIT {
         try (DomicileClient client = CLUSTER.openClient("br-1", "feed")) {
             assertThatThrownBy(() -> client.asBlocking().readChanges(position.get()))
                     .isInstanceOfSatisfying(
-                            DomicileException.class, error -> assertThat(error.getCode()).isEqualTo(ErrorCode.FEED_GAP));
-            assertThat(client.asBlocking().readChanges(position.get(), GapPolicy.ACCEPT).events())
+                            DomicileException.class,
+                            error -> assertThat(error.getCode()).isEqualTo(ErrorCode.FEED_GAP));
+            assertThat(client.asBlocking()
+                            .readChanges(position.get(), GapPolicy.ACCEPT)
+                            .events())
                     .first()
-                    .isInstanceOfSatisfying(FeedEvent.Gap.class, gap -> assertThat(gap.digest())
-                            .isEqualTo(client.computeDigest("br:closed")));
+                    .isInstanceOfSatisfying(
+                            FeedEvent.Gap.class,
+                            gap -> assertThat(gap.digest()).isEqualTo(client.computeDigest("br:closed")));
         }
         assertThat(runFeed(read).stderr()).contains("feed_gap", "it was erased");
-        assertThat(runFeed(Stream.concat(Stream.of(read), Stream.of("--accept-gaps")).toArray(String[]::new))
+        assertThat(runFeed(Stream.concat(Stream.of(read), Stream.of("--accept-gaps"))
+                                .toArray(String[]::new))
                         .requireSuccess()
                         .stdout())
                 .containsSubsequence("\"type\":\"gap\"", "\"type\":\"departed\"");

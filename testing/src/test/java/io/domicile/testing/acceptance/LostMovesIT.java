@@ -8,6 +8,7 @@ import io.domicile.client.DomicileClient;
 import io.domicile.client.FeedEvent;
 import io.domicile.client.FeedPage;
 import io.domicile.client.FeedStart;
+import io.domicile.client.GapPolicy;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -82,8 +83,8 @@ class LostMovesIT {
         List.of("eu:feed-payer", "eu:feed-payee").forEach(steps::openAccount);
         try (DomicileClient client = CLUSTER.openClient("eu-1", "feed")) {
             BlockingClient reader = client.asBlocking();
-            String cursor =
-                    Retries.sendRequest(() -> reader.openFeed(FeedStart.NOW, 1)).getFirst();
+            String cursor = Retries.sendRequest(() -> reader.openFeed(FeedStart.NOW, 1, GapPolicy.ACCEPT))
+                    .getFirst();
             steps.sendTransfer("eu:feed-payer", "eu:feed-payee");
             steps.createCurl("eu").moveCustomer("eu:feed-payee", "us-1");
             List<FeedEvent> events = new ArrayList<>();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.domicile.protocol.FeatureSet;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,8 @@ class RollingUpgradeIT {
 
     private final List<Long> walletsInFeed = new ArrayList<>();
     private final List<RestorePoint> restorePoints = new ArrayList<>();
+
+    private boolean isFinalized;
 
     private record RestorePoint(String time, long minTransferCount) {}
 
@@ -106,6 +109,7 @@ class RollingUpgradeIT {
             assertThat(runCommand(PREVIOUS, "local", "restart", "eu-1").stderr())
                     .contains("format_version " + (2 + CURRENT_LEVEL), "no way back");
             CLUSTER.startAllNodes();
+            isFinalized = true;
             checkFeatures(CURRENT, transfers);
             assertThat(FeatureProbe.listUsedFeatures(CLUSTER, "eu:after-"))
                     .containsExactly(FeatureProbe.Feature.values());
@@ -152,8 +156,17 @@ class RollingUpgradeIT {
     }
 
     private void readFeed(Function<String[], CommandResult> commandLine) throws IOException {
-        for (JsonNode event : parseLines(runCommand(
-                commandLine, "feed", "read", "--region=eu-1", "--checkpoint=" + directory.resolve("feed.json")))) {
+        Path checkpoint = directory.resolve("feed.json");
+        List<String> read = new ArrayList<>(List.of("feed", "read", "--region=eu-1", "--checkpoint=" + checkpoint));
+        if (isFinalized) {
+            // The last purge has removed an unread write.
+            Path copy = Files.copy(checkpoint, directory.resolve("feed-copy.json"));
+            assertThat(runCommand(PREVIOUS, "feed", "read", "--region=eu-1", "--checkpoint=" + copy)
+                            .stderr())
+                    .contains("condition_failed", "it was purged");
+            read.add("--accept-gaps");
+        }
+        for (JsonNode event : parseLines(runCommand(commandLine, read.toArray(String[]::new)))) {
             if (event.path("customer").asText().equals(TransferLoad.PAYEE)) {
                 for (JsonNode value : event.findValues("value_base64")) {
                     walletsInFeed.add(Long.valueOf(new String(value.binaryValue(), StandardCharsets.UTF_8)));

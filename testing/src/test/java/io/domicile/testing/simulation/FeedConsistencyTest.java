@@ -1,6 +1,5 @@
 package io.domicile.testing.simulation;
 
-import io.domicile.protocol.wire.ChangeEventType;
 import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.domicile.client.internal.FeedCollector;
 import io.domicile.client.internal.FeedPosition;
 import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.ChangeEventType;
 import io.domicile.protocol.wire.FeedCursor;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
@@ -31,7 +31,8 @@ class FeedConsistencyTest {
             script.write(EU, "key", "new");
             Runnable repair = FeedTest.damageAllReplicas(script);
             script.runForMillis(2_000);
-            List<ChangeEvent> events = new ArrayList<>(readPage(script, cursor, true).events());
+            List<ChangeEvent> events =
+                    new ArrayList<>(readPage(script, cursor, true).events());
             assertThat(events).isNotEmpty();
             repair.run();
             script.waitUntil(() -> script.getHealth().listProblems().isEmpty());
@@ -206,7 +207,8 @@ class FeedConsistencyTest {
     }
 
     private static FeedCollector.Page readPage(FaultScript script, FeedCursor cursor, boolean acceptsGaps) {
-        FeedCollector collector = new FeedCollector(script.cluster.maps.getTopology(), createSender(script), cursor, acceptsGaps);
+        FeedCollector collector =
+                new FeedCollector(script.cluster.maps.getTopology(), createSender(script), cursor, acceptsGaps);
         script.cluster.environment.events.scheduleMillis(FeedCollector.POLL_MILLIS, collector::expirePage);
         return FeedTest.awaitResult(script, collector.collectPage());
     }

@@ -1,8 +1,5 @@
 package io.domicile.testing.simulation;
 
-import io.domicile.protocol.wire.ChangeEventType;
-import io.domicile.protocol.FeatureSet;
-import java.util.HashMap;
 import static io.domicile.testing.simulation.Draws.drawChance;
 import static io.domicile.testing.simulation.Draws.drawElement;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
@@ -11,8 +8,10 @@ import static io.domicile.testing.simulation.Environment.require;
 import io.domicile.client.internal.FeedCollector;
 import io.domicile.client.internal.FeedPosition;
 import io.domicile.protocol.Digest;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.ChangeEvent;
+import io.domicile.protocol.wire.ChangeEventType;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.FeedCursor;
@@ -23,6 +22,7 @@ import io.domicile.testing.simulation.Environment.TraceLevel;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -257,11 +257,16 @@ final class FeedConsumer implements FeedCollector.Sender {
             long startTime =
                     start.getFromTimeDeltasList().stream().limit(partition + 1).reduce(0L, Long::sum);
             copies.put(customer.digest(), new FeedCopy(cluster.environment, history, customer, startTime));
-            if (topology.jurisdictions().get(jurisdiction).features().active().level() >= FeatureSet.RELEASE_0_6_LEVEL) {
+            if (topology.jurisdictions().get(jurisdiction).features().active().level()
+                    >= FeatureSet.RELEASE_0_6_LEVEL) {
                 gapCheckers.put(
                         customer.digest(),
                         new FeedGapChecker(
-                                cluster.environment, history, customer, startTime, startTime + start.getMinEndOffsets(partition)));
+                                cluster.environment,
+                                history,
+                                customer,
+                                startTime,
+                                startTime + start.getMinEndOffsets(partition)));
             }
         }
     }
@@ -282,7 +287,8 @@ final class FeedConsumer implements FeedCollector.Sender {
                 gapCheckers.get(digest).checkEvent(event);
             }
         }
-        acceptsGaps &= page.events().stream().noneMatch(event -> event.getType() == ChangeEventType.CHANGE_EVENT_TYPE_GAP);
+        acceptsGaps &=
+                page.events().stream().noneMatch(event -> event.getType() == ChangeEventType.CHANGE_EVENT_TYPE_GAP);
         cluster.environment.trace(
                 TraceLevel.REQUESTS, () -> "FEED " + jurisdiction + " is at " + TraceText.describeMessage(cursor));
         long time = cursor.getResolvedTime();

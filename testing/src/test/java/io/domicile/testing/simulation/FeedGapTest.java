@@ -32,7 +32,9 @@ class FeedGapTest {
             script.write(US, "key", "abroad");
             moveCustomer(script, US, EU);
         }),
-        ERASURE(GapCause.GAP_CAUSE_ERASED, script -> script.waitForMove(RegionRecoveryTest.startErasure(script, EU), MoveState.MOVE_STATE_DONE)),
+        ERASURE(
+                GapCause.GAP_CAUSE_ERASED,
+                script -> script.waitForMove(RegionRecoveryTest.startErasure(script, EU), MoveState.MOVE_STATE_DONE)),
         PURGE(GapCause.GAP_CAUSE_PURGED, ExpirySteps::purgeCustomer),
         TWO_PURGES(GapCause.GAP_CAUSE_PURGED, script -> {
             ExpirySteps.purgeCustomer(script);

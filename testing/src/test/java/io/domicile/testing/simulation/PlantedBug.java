@@ -270,7 +270,10 @@ enum PlantedBug {
             "if (move.getDepartureTime() <= endTime && move.getDepartureTime() >",
             Invariant.FEED),
     GAP_ONLY_WITHIN_WINDOW(
-            "core.feed.PageWriter", "if (gap.isEmpty() ||", "if (gap.isEmpty() || gap.endTime() > endTime ||", Invariant.FEED),
+            "core.feed.PageWriter",
+            "if (gap.isEmpty() ||",
+            "if (gap.isEmpty() || gap.endTime() > endTime ||",
+            Invariant.FEED),
     GAP_USES_DEPARTURE_TIME(
             "core.feed.FeedGap",
             "afterTime, header.getLastWriteTime(), findCause",

@@ -1,12 +1,12 @@
 package io.domicile.examples.transfer;
 
-import io.domicile.client.GapPolicy;
 import io.domicile.client.BlockingClient;
 import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.FeedEvent;
 import io.domicile.client.FeedPage;
 import io.domicile.client.FeedStart;
+import io.domicile.client.GapPolicy;
 import io.domicile.protocol.Digest;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
