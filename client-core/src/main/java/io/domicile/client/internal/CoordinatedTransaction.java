@@ -67,6 +67,7 @@ final class CoordinatedTransaction<T> {
     private record Reply<T>(
             T result,
             long partTime,
+            long commitMillis,
             long ballot,
             long readDeadlineMillis,
             boolean needsLinks,
@@ -95,7 +96,7 @@ final class CoordinatedTransaction<T> {
     private volatile long firstKeyExpiryNanos;
 
     private boolean isOrderChecked;
-    private int intentTimeoutMillis = Limits.MIN_INTENT_TIMEOUT_MILLIS;
+    private int intentTimeoutMillis;
 
     CoordinatedTransaction(
             TransactionCoordinator<T> coordinator,
@@ -104,6 +105,7 @@ final class CoordinatedTransaction<T> {
             long startNanos,
             Consumer<Outcome<T>> listener) {
         this.permit = permit;
+        intentTimeoutMillis = permit.computeIntentTimeoutMillis();
         this.coordinator = coordinator;
         this.transaction = transaction;
         this.listener = listener;
@@ -222,7 +224,7 @@ final class CoordinatedTransaction<T> {
         permit.startDecide();
         boolean needsLinks = prepared.get(0).needsLinks();
         sendPart(deciderIndex, TransactionPart.newBuilder().setDecide(decide).setNeedsLinks(needsLinks), reply -> {
-            permit.finishDecide();
+            permit.finishDecide(TimeUnit.MILLISECONDS.toNanos(reply.commitMillis()));
             Failure failure = reply.failure();
             if (failure == null) {
                 commitParts(reply.partTime());
@@ -695,6 +697,7 @@ final class CoordinatedTransaction<T> {
         return new Reply<>(
                 coordinator.decoder.apply(call, response),
                 response.getPartTime(),
+                response.getCommitMillis(),
                 response.getBallot(),
                 response.getReadDeadlineMillis(),
                 response.needsLinks(),

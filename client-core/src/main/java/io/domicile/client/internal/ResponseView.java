@@ -39,6 +39,7 @@ public final class ResponseView {
     private int home;
     private long clockReading;
     private long partTime;
+    private long commitMillis;
     private long ballot;
     private long readDeadlineMillis;
     private boolean needsLinks;
@@ -82,6 +83,7 @@ public final class ResponseView {
         home = 0;
         clockReading = 0;
         partTime = 0;
+        commitMillis = 0;
         ballot = 0;
         readDeadlineMillis = 0;
         needsLinks = false;
@@ -138,6 +140,10 @@ public final class ResponseView {
 
     long getPartTime() {
         return partTime;
+    }
+
+    long getCommitMillis() {
+        return commitMillis;
     }
 
     long getBallot() {
@@ -220,6 +226,7 @@ public final class ResponseView {
             case (Response.HOME_FIELD_NUMBER << 3) | VARINT -> home = (int) reader.readVarint();
             case (Response.CLOCK_READING_FIELD_NUMBER << 3) | FIXED64 -> clockReading = reader.readFixed64();
             case (Response.PART_TIME_FIELD_NUMBER << 3) | FIXED64 -> partTime = reader.readFixed64();
+            case (Response.COMMIT_MILLIS_FIELD_NUMBER << 3) | VARINT -> commitMillis = reader.readVarint();
             case (Response.BALLOT_FIELD_NUMBER << 3) | FIXED64 -> ballot = reader.readFixed64();
             case (Response.READ_DEADLINE_MILLIS_FIELD_NUMBER << 3) | VARINT -> readDeadlineMillis = reader.readVarint();
             case (Response.NEEDS_LINKS_FIELD_NUMBER << 3) | VARINT -> needsLinks = reader.readVarint() != 0;

@@ -1,6 +1,7 @@
 package io.domicile.client.internal;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Makes the transactions that their customers cannot serve in time wait before they take a lock. A decide that waits longer than
  * the intent timeout is refused, so without this limit an overloaded decider would commit almost nothing.
  *
- * <p>Each partition of deciders has a window, which shrinks while its decides are slow. A busy decider has its own. Before its window,
+ * <p>Each partition of deciders has a window, which shrinks while its decides wait in queues. The time of their commits
+ * does not count: a slow disk needs more concurrent transactions, not fewer. A busy decider has its own. Before its window,
  * a transaction passes the {@link LockQueues}. It waits for older ones, which end by their own timeouts, so it needs no
  * timer. Thread-safe.
  */
@@ -32,13 +34,19 @@ final class TransactionAdmission {
     /** A decider with this many unfinished transactions gets its own window. */
     static final int BUSY_TRANSACTION_COUNT = 16;
 
-    /** A slower decide shrinks the window. A slower prepare no longer occupies it, since the decider is not the cause. */
+    /** A decide that waits longer shrinks the window. A slower prepare no longer occupies it, since the decider is not the cause. */
     static final long SLOW_STEP_NANOS = MILLISECONDS.toNanos(Limits.MIN_INTENT_TIMEOUT_MILLIS / 2);
 
     // The change of a window's size per decide, which is also its relative change per round trip.
     private static final double FAST_INCREASE = 0.5;
     private static final double SLOW_INCREASE = 1.0 / 16;
     private static final double DECREASE = 0.5;
+
+    /** An intent must outlast its own commit and that of its decide, and the variation of both. */
+    private static final int COMMITS_PER_INTENT_TIMEOUT = 4;
+
+    /** The weight of a decide in the mean duration of a commit. */
+    private static final double COMMIT_SAMPLE_WEIGHT = 1.0 / 8;
 
     private static final Failure QUEUE_FULL = Requests.createFailure(
             FailureCode.FAILURE_CODE_OVERLOADED,
@@ -62,6 +70,7 @@ final class TransactionAdmission {
         final Set<Permit> preparingPermits = new LinkedHashSet<>();
 
         double size = INITIAL_WINDOW_SIZE;
+        double meanCommitNanos;
         int decidingCount;
         int runningCount;
 
@@ -79,11 +88,11 @@ final class TransactionAdmission {
             return countOccupiedSlots() < size;
         }
 
-        void adjustSize(long decideNanos) {
-            if (decideNanos >= SLOW_STEP_NANOS) {
+        void adjustSize(long queueNanos) {
+            if (queueNanos >= SLOW_STEP_NANOS) {
                 size = Math.max(MIN_WINDOW_SIZE, Math.min(size, runningCount) - DECREASE);
             } else if (size < INITIAL_WINDOW_SIZE || !waitingPermits.isEmpty()) {
-                size += decideNanos < SLOW_STEP_NANOS / 3 ? FAST_INCREASE : SLOW_INCREASE;
+                size += queueNanos < SLOW_STEP_NANOS / 3 ? FAST_INCREASE : SLOW_INCREASE;
             }
         }
     }
@@ -132,11 +141,24 @@ final class TransactionAdmission {
             }
         }
 
-        /** The transaction occupies its slot again if it is retried. */
-        void finishDecide() {
+        int computeIntentTimeoutMillis() {
+            synchronized (TransactionAdmission.this) {
+                long millis = NANOSECONDS.toMillis((long) (COMMITS_PER_INTENT_TIMEOUT * window.meanCommitNanos));
+                return (int)
+                        Math.min(Math.max(millis, Limits.MIN_INTENT_TIMEOUT_MILLIS), Limits.MAX_INTENT_TIMEOUT_MILLIS);
+            }
+        }
+
+        /**
+         * The transaction occupies its slot again if it is retried.
+         *
+         * @param commitNanos the duration of the decide's commit, or 0 if the shard has reported none
+         */
+        void finishDecide(long commitNanos) {
             synchronized (TransactionAdmission.this) {
                 long nowNanos = nanoClock.getAsLong();
-                window.adjustSize(nowNanos - stepStartNanos);
+                window.adjustSize(nowNanos - stepStartNanos - commitNanos);
+                window.meanCommitNanos += COMMIT_SAMPLE_WEIGHT * (commitNanos - window.meanCommitNanos);
                 window.decidingCount--;
                 stepStartNanos = nowNanos;
                 window.preparingPermits.add(this);

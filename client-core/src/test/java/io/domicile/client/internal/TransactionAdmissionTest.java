@@ -6,6 +6,7 @@ import static io.domicile.client.internal.TransactionAdmission.SLOW_STEP_NANOS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import io.domicile.client.internal.TransactionAdmission.Permit;
 import io.domicile.protocol.Digest;
@@ -65,7 +66,7 @@ class TransactionAdmissionTest {
         permits.forEach(Permit::startDecide);
         nowNanos += MILLISECONDS.toNanos(ClientSettings.DEFAULT.requestTimeoutMillis());
 
-        permits.getLast().finishDecide();
+        permits.getLast().finishDecide(0);
         permits.getLast().release();
 
         assertThat(permits).hasSize(MERCHANT_SLOT_COUNT);
@@ -160,7 +161,7 @@ class TransactionAdmissionTest {
             requestPermits(MERCHANT, 1);
             while (decides.element().endNanos() <= nowNanos) {
                 RunningDecide decide = decides.remove();
-                decide.permit().finishDecide();
+                decide.permit().finishDecide(0);
                 decide.permit().release();
                 if (nowNanos >= SECONDS.toNanos(8)) {
                     latenciesNanos.add(nowNanos - decide.startNanos());
@@ -170,6 +171,24 @@ class TransactionAdmissionTest {
 
         assertThat(latenciesNanos.size()).isGreaterThan(2 * decidesPerSecond * 9 / 10);
         assertThat(latenciesNanos).allMatch(nanos -> nanos < MILLISECONDS.toNanos(Limits.MIN_INTENT_TIMEOUT_MILLIS));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, false, 500", "300, true, 1200", "2000, true, 4000"})
+    void shrinksWindowOnlyForTimeOutsideCommit(int commitMillis, boolean keepsWindow, int expectedTimeoutMillis) {
+        for (int round = 0; round < 3; round++) {
+            permits.clear();
+            for (int index = 0; index < INITIAL_WINDOW_SIZE && permits.size() == index; index++) {
+                requestPermits(new Digest(0, index), 1);
+            }
+            List<Permit> running = List.copyOf(permits);
+            running.forEach(Permit::startDecide);
+            nowNanos += MILLISECONDS.toNanos(Math.max(commitMillis, 300));
+            running.forEach(permit -> permit.finishDecide(MILLISECONDS.toNanos(commitMillis)));
+            assertThat(running.get(0).computeIntentTimeoutMillis()).isCloseTo(expectedTimeoutMillis, within(1));
+            assertThat(running.size() == INITIAL_WINDOW_SIZE).isEqualTo(keepsWindow || round == 0);
+            running.forEach(Permit::release);
+        }
     }
 
     private TransactionAdmission createAdmission(ClientSettings settings) {

@@ -5,6 +5,7 @@ import io.domicile.core.host.Responder;
 import io.domicile.core.routing.LargePartLimiter;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.state.Completion;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Response;
 
@@ -16,11 +17,13 @@ public final class ChangeProposer {
     private static final Response LOST_STATE =
             Failures.createUnavailable("the leader changed during the request").build();
 
+    private final LocalClock clock;
     private final ResponseWriter responses;
     private final LargePartLimiter largeParts;
     private final Evaluation reusableEvaluation;
 
-    public ChangeProposer(ResponseWriter responses, LargePartLimiter largeParts) {
+    public ChangeProposer(LocalClock clock, ResponseWriter responses, LargePartLimiter largeParts) {
+        this.clock = clock;
         this.responses = responses;
         this.largeParts = largeParts;
         reusableEvaluation = new Evaluation(responses);
@@ -41,9 +44,12 @@ public final class ChangeProposer {
             proposeChange(
                     customer,
                     evaluation,
-                    awaitsCommit ? responses.deferResponse(responder, callId, failure) : Completion.IGNORE);
+                    awaitsCommit
+                            ? responses.deferResponse(
+                                    responder, callId, failure, evaluation.isCommitTimed() ? clock : null)
+                            : Completion.IGNORE);
         } else if (awaitsCommit) {
-            customer.awaitPending(responses.deferResponse(responder, callId, LOST_STATE));
+            customer.awaitPending(responses.deferResponse(responder, callId, LOST_STATE, null));
         }
         if (outcome == Evaluation.Outcome.REPLY || outcome == Evaluation.Outcome.REFUSAL) {
             responses.sendResponse(responder, callId);

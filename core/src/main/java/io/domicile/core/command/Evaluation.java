@@ -37,6 +37,7 @@ public final class Evaluation {
     private final ProtoWriter change = new ProtoWriter();
     private @Nullable Outcome outcome;
     private boolean isRepeatable;
+    private boolean isCommitTimed;
     private long readDeadlineMillis;
     private long largePartBytes;
     private @Nullable RemoteCall remoteCall;
@@ -92,6 +93,12 @@ public final class Evaluation {
         return this;
     }
 
+    /** Adds the duration of the change's commit to the response. */
+    public Evaluation markCommitTimed() {
+        isCommitTimed = true;
+        return this;
+    }
+
     /** States that the change depends on a record that expires at {@code deadlineMillis}, unless that is 0. */
     public Evaluation setReadDeadline(long deadlineMillis) {
         readDeadlineMillis = deadlineMillis;
@@ -135,9 +142,14 @@ public final class Evaluation {
         change.clear();
         outcome = null;
         isRepeatable = false;
+        isCommitTimed = false;
         readDeadlineMillis = 0;
         largePartBytes = 0;
         remoteCall = null;
+    }
+
+    boolean isCommitTimed() {
+        return isCommitTimed;
     }
 
     boolean isRepeatable() {

@@ -4,11 +4,13 @@ import io.domicile.core.host.Responder;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.state.Completion;
 import io.domicile.core.state.Customers;
+import io.domicile.core.time.LocalClock;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Response;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Encodes a shard's responses, one at a time, in a buffer that is zeroed after each. */
 public final class ResponseWriter {
@@ -49,8 +51,13 @@ public final class ResponseWriter {
         sendResponse(responder, callId);
     }
 
-    /** Removes the open response. The result sends it after a commit, and otherwise sends {@code failure}. */
-    Completion deferResponse(Responder responder, long callId, Response failure) {
+    /**
+     * Removes the open response. The result sends it after a commit, and otherwise sends {@code failure}.
+     *
+     * @param commitTimer measures the response's {@code commit_millis}, or is null for none
+     */
+    Completion deferResponse(Responder responder, long callId, Response failure, @Nullable LocalClock commitTimer) {
+        long startMillis = commitTimer == null ? 0 : commitTimer.getNowMillis();
         byte[] encoded = fields.getSlice().toByteArray();
         fields.clear();
         deferredBytes += encoded.length;
@@ -58,6 +65,9 @@ public final class ResponseWriter {
             deferredBytes -= encoded.length;
             if (committed) {
                 beginResponse().writeRawBytes(new Slice().wrap(encoded));
+                if (commitTimer != null) {
+                    fields.writeVarint(Response.COMMIT_MILLIS_FIELD_NUMBER, commitTimer.getNowMillis() - startMillis);
+                }
             } else {
                 beginResponse().writeFields(failure);
             }

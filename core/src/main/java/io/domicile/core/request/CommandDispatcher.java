@@ -62,7 +62,7 @@ public final class CommandDispatcher {
         this.incarnations = incarnations;
         this.evaluators = evaluators;
         this.responses = responses;
-        proposer = new ChangeProposer(responses, evaluators.getLargeParts());
+        proposer = new ChangeProposer(clock, responses, evaluators.getLargeParts());
         homeAdvisor = new HomeAdvisor(localShard, settings, clock, counters, evaluators.getPlacements());
         expirer = new RecordExpirer(store, counters);
     }

@@ -119,6 +119,7 @@ final class PartEvaluator extends WriteEvaluator {
         if (part.hasPrepare()) {
             parts.reserveLogSpace(customer, header);
         } else if (part.hasDecide()) {
+            evaluation.markCommitTimed();
             evaluation.setReadDeadline(Deadlines.selectEarlier(
                     operations.getReadDeadlineMillis(), part.getDecide().getReadDeadlineMillis()));
         }
