@@ -74,6 +74,9 @@ and only then does the trial collect the request's other misses. From its first 
 An extent of up to 8 KiB is checked once per request. Two clusters ran side by side on the same ten CPUs of a busy machine, each with 250,000 customers, a small record cache and 24,000 operations/s. A script
 evicted 2 MiB of each store five times per second. In that one run a read cost 16.0 µs instead of 24.8, a write the same 87 µs, and the servers 16% less in all. The comparison favors the new code, because the script cannot evict mapped pages: it read 2.4 MB/s, and the old code 13.
 
+In the next run at full size a read cost 9.3 to 9.9 µs on the servers with little steal, and device reads fell below 0.005 per operation. So more stores were warm, and the scrubber's unchecked reads blocked two nodes for up to 577 ms while the customers were loading.
+The scrubber and the senders of streams now always run a trial. What that costs a large move was not measured.
+
 ## What went wrong
 
 - The simulator's disk reports a miss at a fixed interval. Two of its seeds then failed liveness: on a slow disk, 32 rounds

@@ -15,7 +15,7 @@ import urllib.request
 from pathlib import Path
 
 INTERVAL_SECONDS = 5
-STALL_POLL_SECONDS = 0.02
+STALL_POLL_SECONDS = 0.05
 SECTOR_BYTES = 512
 TICKS_PER_SECOND = os.sysconf("SC_CLK_TCK")
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
@@ -52,8 +52,9 @@ def read_metrics(url: str, credentials_directory: Path) -> dict[str, float]:
         return {name.removeprefix("domicile_"): float(value) for name, value in rows if float(value) != 0}
 
 
-def record_stalls(stall_seconds: collections.deque[float]) -> None:
-    """Appends by how much each short sleep was late. A late one means that the host did not run this machine."""
+def record_stalls(cpu: int, stall_seconds: collections.deque[float]) -> None:
+    """Appends by how much each short sleep on `cpu` was late. A host can stall one virtual CPU while the others run."""
+    os.sched_setaffinity(threading.get_native_id(), {cpu})
     while True:
         start_seconds = time.monotonic()
         time.sleep(STALL_POLL_SECONDS)
@@ -66,7 +67,8 @@ def main() -> None:
     parser.add_argument("--metrics", nargs=2, metavar=("URL", "CREDENTIALS_DIRECTORY"), help="also scrape a node")
     arguments = parser.parse_args()
     stall_seconds: collections.deque[float] = collections.deque()
-    threading.Thread(target=record_stalls, args=(stall_seconds,), daemon=True).start()
+    for cpu in os.sched_getaffinity(0):
+        threading.Thread(target=record_stalls, args=(cpu, stall_seconds), daemon=True).start()
     while True:
         time.sleep(INTERVAL_SECONDS - time.time() % INTERVAL_SECONDS)
         pid_file = arguments.output_directory / "process.pid"

@@ -28,6 +28,7 @@ GAUGE_COLUMNS = {
     "leading": (r'groups.*"leading"', 1),
     "behind": (r'groups.*"behind"', 1),
     "slow": (r"shard_slow", 1),
+    "queue_ms": (r"shard_queue_delay_seconds", 1e3),
     "heap_gb": (r'memory_bytes.*"heap_used"', 1e-9),
     "free_gb": (r"disk_free_bytes", 1e-9),
 }

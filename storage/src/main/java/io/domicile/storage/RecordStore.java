@@ -112,8 +112,9 @@ public interface RecordStore extends AutoCloseable {
      *
      * @param reads reads records, and has no effects. It may run once as a trial, in
      *     which records that are not in memory appear to be missing.
+     * @param forcesTrial runs the trial even if the store is not {@linkplain #isCold cold}
      */
-    LoadStatus loadRecords(Runnable reads, Runnable onLoaded);
+    LoadStatus loadRecords(Runnable reads, boolean forcesTrial, Runnable onLoaded);
 
     /** Returns false if loads are pending, and no load has finished since the previous call. */
     boolean pollLoadProgress();
@@ -121,7 +122,7 @@ public interface RecordStore extends AutoCloseable {
     /** Until the next call, makes a read of records throw {@link NotLoadedException} instead of waiting for the device. */
     void setNonBlocking(boolean isNonBlocking);
 
-    /** Returns false while {@link #loadRecords} would return {@code READY} without a trial. */
+    /** Returns false while {@link #loadRecords} would return {@code READY} without a trial, unless it is forced. */
     boolean isCold();
 
     /**

@@ -148,7 +148,7 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
-    public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
+    public LoadStatus loadRecords(Runnable reads, boolean forcesTrial, Runnable onLoaded) {
         return LoadStatus.READY;
     }
 

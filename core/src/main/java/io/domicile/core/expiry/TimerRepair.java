@@ -47,7 +47,7 @@ public final class TimerRepair {
     private final LocalClock clock;
     private final Digest digest;
     private final Runnable onProgress;
-    private final RecordLoad recordLoad = new RecordLoad();
+    private final RecordLoad recordLoad = new RecordLoad().forceTrials();
 
     /** The records before it need no repair in committed state. Null after the last. */
     private @Nullable ByteString nextKey = ByteString.EMPTY;

@@ -26,7 +26,7 @@ final class PurgeCommitter {
     private final RecordExpirer expirer;
     private final TimerRepair timerRepair;
     private final RewriteEstimate estimate;
-    private final RecordLoad recordLoad = new RecordLoad();
+    private final RecordLoad recordLoad = new RecordLoad().forceTrials();
     private final int attempt;
     /** Of the latest request, on the monotonic clock. The start in the move is a reading of one wall clock, which can be wrong. */
     private long startMillis;

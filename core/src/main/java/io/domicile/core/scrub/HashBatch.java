@@ -36,7 +36,7 @@ final class HashBatch {
     private final RecordStore store;
     private final HashRequest request;
     private final List<ContentHash> hashes;
-    private final RecordLoad recordLoad = new RecordLoad();
+    private final RecordLoad recordLoad = new RecordLoad().forceTrials();
     private final MessageDigest sha256;
     private final LoopScheduler.Task scanTask;
     private final Runnable onScanned;

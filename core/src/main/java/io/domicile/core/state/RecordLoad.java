@@ -18,6 +18,7 @@ public final class RecordLoad {
     private int roundCount;
     private long startMillis;
     private boolean loading;
+    private boolean forcesTrials;
     private boolean resetsRoundCount = true;
 
     /**
@@ -32,7 +33,7 @@ public final class RecordLoad {
         }
         LoadStatus status = isExhausted(clock)
                 ? LoadStatus.READY
-                : store.loadRecords(reads, () -> {
+                : store.loadRecords(reads, forcesTrials, () -> {
                     loading = false;
                     onLoaded.run();
                 });
@@ -47,6 +48,12 @@ public final class RecordLoad {
     /** Returns whether the task may run with non-blocking reads, in place of a trial. */
     public boolean mayRunWithoutTrial(LocalClock clock) {
         return !loading && !isExhausted(clock);
+    }
+
+    /** Makes every read a trial first. That the requests find their data in memory says nothing about a customer drawn at random. */
+    public RecordLoad forceTrials() {
+        forcesTrials = true;
+        return this;
     }
 
     /** Counts the rounds of all later calls together. A task that waits for a lock misses each release that finds it loading. */

@@ -30,7 +30,7 @@ public final class RewriteEstimate {
     private final LocalClock clock;
     private final Digest digest;
     private final Runnable onLoaded;
-    private final RecordLoad load = new RecordLoad();
+    private final RecordLoad load = new RecordLoad().forceTrials();
 
     /** Null between two scans. */
     private @Nullable ByteString nextKey;

@@ -11,7 +11,7 @@ public final class ReadAhead {
     private final LocalClock clock;
     private final int loadBytes;
     private final Runnable onLoaded;
-    private final RecordLoad recordLoad = new RecordLoad();
+    private final RecordLoad recordLoad = new RecordLoad().forceTrials();
     private long loadedBytes;
 
     public ReadAhead(RecordStore store, LocalClock clock, int loadBytes, Runnable onLoaded) {

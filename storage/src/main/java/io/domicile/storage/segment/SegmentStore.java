@@ -308,8 +308,8 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
-        return reader.loadRecords(reads, onLoaded);
+    public LoadStatus loadRecords(Runnable reads, boolean forcesTrial, Runnable onLoaded) {
+        return reader.loadRecords(reads, forcesTrial, onLoaded);
     }
 
     @Override

@@ -81,17 +81,33 @@ class SegmentStoreLoadTest {
 
     @Test
     void nonBlockingReadOfWarmStoreThrowsAtMissAndNextLoadCoversIt() {
-        while (store.isCold()) {
-            store.loadRecords(() -> {}, () -> {});
-        }
+        makeStoreWarm();
         assertThatThrownBy(() -> IntStream.range(0, 200).forEach(_ -> readWithoutBlocking()))
                 .isInstanceOf(NotLoadedException.class);
 
-        assertThat(store.loadRecords(() -> {}, loadedCount::incrementAndGet)).isEqualTo(LoadStatus.LOADING);
-        assertThat(store.loadRecords(() -> {}, loadedCount::incrementAndGet)).isEqualTo(LoadStatus.READY);
+        assertThat(store.loadRecords(() -> {}, false, loadedCount::incrementAndGet))
+                .isEqualTo(LoadStatus.LOADING);
+        assertThat(store.loadRecords(() -> {}, false, loadedCount::incrementAndGet))
+                .isEqualTo(LoadStatus.READY);
         simulation.scheduler.runUntilIdle();
         assertThat(loadedCount).hasValue(1);
         assertThat(readRecords(store, DIGEST)).isEqualTo(RECORDS);
+    }
+
+    @Test
+    void warmStoreRunsOnlyForcedTrials() {
+        makeStoreWarm();
+        AtomicInteger trialCount = new AtomicInteger();
+        store.loadRecords(trialCount::incrementAndGet, false, () -> {});
+        assertThat(trialCount).hasValue(0);
+        store.loadRecords(trialCount::incrementAndGet, true, () -> {});
+        assertThat(trialCount).hasValue(1);
+    }
+
+    private void makeStoreWarm() {
+        while (store.isCold()) {
+            store.loadRecords(() -> {}, false, () -> {});
+        }
     }
 
     /** Unlike a trial, it never reports a record as missing. */
@@ -109,7 +125,7 @@ class SegmentStoreLoadTest {
             store.getRecord(DIGEST, RECORDS.getFirst().getKey());
             readRecords(store, DIGEST);
         };
-        return Stream.generate(() -> store.loadRecords(reads, loadedCount::incrementAndGet))
+        return Stream.generate(() -> store.loadRecords(reads, false, loadedCount::incrementAndGet))
                 .limit(trialCount)
                 .toList();
     }

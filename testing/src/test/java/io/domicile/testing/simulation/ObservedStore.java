@@ -195,10 +195,10 @@ record ObservedStore(
     }
 
     @Override
-    public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
+    public LoadStatus loadRecords(Runnable reads, boolean forcesTrial, Runnable onLoaded) {
         Runnable trial = () -> damageOnRead.runTrial(reads);
         trials.runTrials(trial);
-        return delegate.loadRecords(trial, onLoaded);
+        return delegate.loadRecords(trial, forcesTrial, onLoaded);
     }
 
     @Override

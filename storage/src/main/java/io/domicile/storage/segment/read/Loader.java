@@ -57,8 +57,8 @@ public final class Loader implements AutoCloseable {
         }
     }
 
-    public LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
-        if (!source.isCold()) {
+    public LoadStatus loadRecords(Runnable reads, boolean forcesTrial, Runnable onLoaded) {
+        if (!forcesTrial && !source.isCold()) {
             return LoadStatus.READY;
         }
         try {

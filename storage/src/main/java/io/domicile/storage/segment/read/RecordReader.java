@@ -107,8 +107,8 @@ public final class RecordReader implements AutoCloseable {
         return extentReader.getSource().isCold();
     }
 
-    public RecordStore.LoadStatus loadRecords(Runnable reads, Runnable onLoaded) {
-        return loader.loadRecords(reads, onLoaded);
+    public RecordStore.LoadStatus loadRecords(Runnable reads, boolean forcesTrial, Runnable onLoaded) {
+        return loader.loadRecords(reads, forcesTrial, onLoaded);
     }
 
     public boolean pollLoadProgress() {
