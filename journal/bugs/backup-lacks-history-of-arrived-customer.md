@@ -21,6 +21,10 @@ Random seeds found that the second one read a change through a view which the lo
 the leader adds the replaced records for every customer whose generation is not 0. That costs those customers' writes a read and a second value for a few seconds after a restart, and longer while an agent is down; it was not measured.
 `hasStateOfArrivalAfterRestartOfAllNodes` failed before. The limit of 16,384 has no test.
 
+**Third fix.** A replica that had got the arrival by a copy from a peer had not noted it. It now notes each copied customer who has changed after the restore point, and may have had a replacement.
+A clearing restore in generation 0 leaves no trace but the epoch, so that test, and the rule after a restart, now include every epoch above 1. Re-homed customers therefore pay the same cost after a restart.
+`hasStateOfArrivalThatNextLeaderGotByCopy` and `hasStateOfRestoreThatReplacedAllRecordsBeforeRestart` failed before.
+
 **Open.** These gaps are refused by name.
 
 | Gap | Attempt, or why no fix is possible |
@@ -29,5 +33,3 @@ the leader adds the replaced records for every customer whose generation is not 
 | More than 2 KiB on full disks | Storing them was the earlier behavior, and [stopped erasures](replaced-records-use-up-log-reserve.md). |
 | An absence beyond the feed's retention (`hasStateFromAbsenceBeyondRetentionOfFeed`) | The nodes have dropped those values, as the retention orders. Keeping them for a dead agent has no bound, and would fill the nodes' disks. |
 | A recovery during the absence (`hasStateBetweenRecoveryAndNewSnapshot`) | Built and undone: the first window of the new incarnation ended at the agent's old position, and every write after a recovery had its replaced records. The test still failed. The feed postponed those snapshots, since the journal had no chain from that position, and then sent the newest state. |
-| A leader that has got the arrival by a copy (`hasStateOfArrivalThatNextLeaderGotByCopy`) | No fix was tried. A replica notes only the arrivals that it applies from the log. The same steps without the copy pass. |
-| A leader that has restarted after a clearing restore in generation 0 (`hasStateOfRestoreThatReplacedAllRecordsBeforeRestart`) | No fix was tried. The header has no trace of that restore. The same steps without the restart pass. |

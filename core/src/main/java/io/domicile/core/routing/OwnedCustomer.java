@@ -501,7 +501,7 @@ public final class OwnedCustomer implements AdmissionContext, ExpiryContext {
                 && journalRetentionSeconds != 0
                 && RestoreStepWriter.isRestoreStep(getPlacement(), entry.getChange());
         boolean needsReplacedRecords = (isRestoreStep || Customers.isServed(getPlacement()))
-                && writer.needsReplacedRecords(entry.getChange(), journalRetentionSeconds);
+                && writer.needsReplacedRecords(entry.getChange(), getPlacement(), journalRetentionSeconds);
         if (isRestoreStep || needsReplacedRecords) {
             // The request's read limit bounds its response, which has none of these records.
             customers.getStore().setReadLimit(0);

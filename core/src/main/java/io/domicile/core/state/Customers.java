@@ -390,6 +390,7 @@ public final class Customers {
         }
         forgetRecords(digest);
         observeHeader(storedHeader.copyFrom(header));
+        replacedRecordWriter.observeCopy(digest, header);
         open.records().install(header);
     }
 

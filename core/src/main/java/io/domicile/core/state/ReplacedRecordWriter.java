@@ -1,5 +1,7 @@
 package io.domicile.core.state;
 
+import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.CustomerHeader;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Adds {@link ReplacedRecords} to the changes that follow an arrival, a purge or a clearing restore, so that a backup agent that reads
  * its snapshot late has every state. Each replica tracks those customers in memory. While an agent lacks a time that it
- * has forgotten, it adds them for every customer who has ever arrived or been purged.
+ * has forgotten, it adds them for every customer who may ever have arrived, or been purged or restored.
  */
 public final class ReplacedRecordWriter {
     private static final int MAX_CUSTOMER_COUNT = 16_384;
@@ -60,11 +62,23 @@ public final class ReplacedRecordWriter {
         }
     }
 
+    /** A copy from a peer can skip the changes that {@link #observeReplacement} would have seen. */
+    void observeCopy(Digest digest, CustomerHeader header) {
+        if (header.getCommitTime() > restorePoint && mayHaveReplacement(header.getGeneration(), header.getPlacement())) {
+            observeReplacement(digest, header.getCommitTime());
+        }
+    }
+
+    /** An arrival or a purge raises the generation, and a restore the epoch, which starts at 1. */
+    private static boolean mayHaveReplacement(int generation, Placement placement) {
+        return generation != 0 || placement.getEpoch() > 1;
+    }
+
     /** An agent that is later than the journal's retention gets no changes anyway. */
-    public boolean needsReplacedRecords(ChangeView change, int retentionSeconds) {
+    public boolean needsReplacedRecords(ChangeView change, Placement placement, int retentionSeconds) {
         long snapshotTime = Math.max(
                 snapshotTimes.isEmpty() ? 0 : snapshotTimes.getOrDefault(change.getDigest(), 0L),
-                forgottenTime > restorePoint && change.getHeader().getGeneration() != 0 ? forgottenTime : 0);
+                forgottenTime > restorePoint && mayHaveReplacement(change.getHeader().getGeneration(), placement) ? forgottenTime : 0);
         return snapshotTime > restorePoint
                 && change.getHeader().getCommitTime() - snapshotTime < TimeUnit.SECONDS.toMicros(retentionSeconds)
                 && !change.isClear()

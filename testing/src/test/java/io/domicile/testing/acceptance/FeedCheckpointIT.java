@@ -1,5 +1,10 @@
 package io.domicile.testing.acceptance;
 
+import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import io.domicile.client.internal.FeedCollector;
+import io.domicile.client.Contents;
+import io.domicile.client.FeedStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
@@ -61,6 +66,7 @@ class FeedCheckpointIT {
                                             "feed",
                                             "read",
                                             "--region=eu-1",
+                                            "--accept-gaps",
                                             "--checkpoint=" + directory.resolve("feed.json"))
                                     .requireSuccess()
                                     .stdout(),
@@ -123,6 +129,43 @@ class FeedCheckpointIT {
                         .at("/mutations/0/key")
                         .asText())
                 .isEqualTo("payment");
+    }
+
+    /** An idle range answers after 1 s, so a reader that took turns would need that per range for each page of the busy one. */
+    @Test
+    void idleRangesDoNotDelayBusyRange() throws IOException, InterruptedException {
+        CLUSTER.runCommand("feed", "enable", "--region=us-1").requireSuccess();
+        int pageCount = 40;
+        Path checkpoint = directory.resolve("feed.json");
+        try (DomicileClient client = CLUSTER.openClient("us-1", "admin")) {
+            List<String> cursors = client.asBlocking().openFeed(FeedStart.NOW, client.getTopology().partitionCount());
+            assertThat(cursors).hasSizeGreaterThan(3);
+            ClusterExtension.MAPPER.writeValue(checkpoint.toFile(), Map.of("format_version", 1, "cursors", cursors));
+            client.asBlocking().createCustomer("us:large", "us-1");
+            for (int index = 1; index <= pageCount; index++) {
+                client.asBlocking().put("us:large", "document-" + index, Contents.copyOf(new byte[FeedCollector.PAGE_BYTES]));
+            }
+            Process reader = new ProcessBuilder(
+                            System.getProperty("domicile.home") + "/bin/domicile",
+                            "feed",
+                            "read",
+                            "--follow",
+                            "--region=us-1",
+                            "--dir=" + CLUSTER.getDirectory(),
+                            "--checkpoint=" + checkpoint)
+                    .redirectError(ProcessBuilder.Redirect.INHERIT)
+                    .start();
+            try {
+                assertThat(CompletableFuture.supplyAsync(() -> reader.inputReader()
+                                .lines()
+                                .anyMatch(line -> line.contains("\"document-" + pageCount + "\""))))
+                        .succeedsWithin(Duration.ofSeconds(60))
+                        .isEqualTo(true);
+            } finally {
+                reader.destroyForcibly().waitFor();
+                CLUSTER.runCommand("customer", "erase", "us:large", "--wait").requireSuccess();
+            }
+        }
     }
 
     /** Runs {@code feed read >> FILE} as an argument of {@code wrapper}, and returns that file. */

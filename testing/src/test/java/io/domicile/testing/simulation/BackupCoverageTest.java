@@ -84,9 +84,6 @@ class BackupCoverageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "After a restart, only a generation above 0 gets replaced records",
-            withExceptions = KnownBugException.class)
     void hasStateOfRestoreThatReplacedAllRecordsBeforeRestart() {
         checkStateOfFullRestore(/* restartsNodes= */ true);
     }
@@ -113,9 +110,6 @@ class BackupCoverageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A replica notes only the arrivals that it applies from the log",
-            withExceptions = KnownBugException.class)
     void hasStateOfArrivalThatNextLeaderGotByCopy() {
         checkStateOfArrivalAfterRehome(/* isCopied= */ true);
     }
