@@ -18,14 +18,16 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
 import java.util.Set;
-import java.util.stream.IntStream;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -56,6 +58,8 @@ public final class FeedPrinter {
 
     private record FeedCheckpoint(int formatVersion, List<String> cursors) {}
 
+    private record RangePage(int range, FeedPage page) {}
+
     /** Prints {@code events} as JSON Lines, or fails if standard output is closed or full. */
     public static void printEvents(Console console, List<? extends FeedEvent> events) {
         ByteArrayOutputStream lines = new ByteArrayOutputStream();
@@ -76,12 +80,16 @@ public final class FeedPrinter {
             long[] endTimes = new long[cursors.size()];
             Arrays.fill(endTimes, follows ? Long.MAX_VALUE : readCurrentTime(client));
             OutputFile.terminateLastLine(console);
-            Queue<Integer> openRanges =
-                    new ArrayDeque<>(IntStream.range(0, cursors.size()).boxed().toList());
-            while (!openRanges.isEmpty()) {
-                int range = openRanges.remove();
-                FeedPage page = Retries.sendRequest(
-                        () -> client.readChanges(cursors.get(range), acceptsGaps ? GapPolicy.ACCEPT : GapPolicy.FAIL));
+            // An idle range answers only after its poll, so all ranges are read at once.
+            Map<Integer, CompletableFuture<RangePage>> openReads = new LinkedHashMap<>();
+            for (int range = 0; range < cursors.size(); range++) {
+                openReads.put(range, startRead(client, range, cursors.get(range)));
+            }
+            while (!openReads.isEmpty()) {
+                RangePage next = awaitAnyPage(openReads.values());
+                int range = next.range();
+                FeedPage page = next.page();
+                openReads.remove(range);
                 printEvents(console, page.events());
                 if (checkpointFile != null && !page.events().isEmpty()) {
                     OutputFile.syncFile();
@@ -92,9 +100,25 @@ public final class FeedPrinter {
                     endTimes[range] = Math.max(endTimes[range], findCompleteTime(client, page));
                 }
                 if (page.resolvedTime() < endTimes[range]) {
-                    openRanges.add(range);
+                    openReads.put(range, startRead(client, range, page.cursor()));
                 }
             }
+        }
+    }
+
+    private CompletableFuture<RangePage> startRead(BlockingClient client, int range, String cursor) {
+        GapPolicy gaps = acceptsGaps ? GapPolicy.ACCEPT : GapPolicy.FAIL;
+        return CompletableFuture.supplyAsync(
+                () -> new RangePage(range, Retries.sendRequest(() -> client.readChanges(cursor, gaps))),
+                Thread::startVirtualThread);
+    }
+
+    private static RangePage awaitAnyPage(Collection<CompletableFuture<RangePage>> reads) {
+        try {
+            return (RangePage) CompletableFuture.anyOf(reads.toArray(CompletableFuture<?>[]::new))
+                    .join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof RuntimeException cause ? cause : e;
         }
     }
 

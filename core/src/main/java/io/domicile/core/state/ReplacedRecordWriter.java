@@ -1,7 +1,5 @@
 package io.domicile.core.state;
 
-import io.domicile.protocol.wire.Placement;
-import io.domicile.protocol.wire.CustomerHeader;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.protocol.Digest;
@@ -10,6 +8,8 @@ import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.Slice;
+import io.domicile.protocol.wire.CustomerHeader;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.ReplacedRecords;
 import io.domicile.storage.DamagedCustomerException;
 import java.util.LinkedHashMap;
@@ -64,7 +64,8 @@ public final class ReplacedRecordWriter {
 
     /** A copy from a peer can skip the changes that {@link #observeReplacement} would have seen. */
     void observeCopy(Digest digest, CustomerHeader header) {
-        if (header.getCommitTime() > restorePoint && mayHaveReplacement(header.getGeneration(), header.getPlacement())) {
+        if (header.getCommitTime() > restorePoint
+                && mayHaveReplacement(header.getGeneration(), header.getPlacement())) {
             observeReplacement(digest, header.getCommitTime());
         }
     }
@@ -78,7 +79,10 @@ public final class ReplacedRecordWriter {
     public boolean needsReplacedRecords(ChangeView change, Placement placement, int retentionSeconds) {
         long snapshotTime = Math.max(
                 snapshotTimes.isEmpty() ? 0 : snapshotTimes.getOrDefault(change.getDigest(), 0L),
-                forgottenTime > restorePoint && mayHaveReplacement(change.getHeader().getGeneration(), placement) ? forgottenTime : 0);
+                forgottenTime > restorePoint
+                                && mayHaveReplacement(change.getHeader().getGeneration(), placement)
+                        ? forgottenTime
+                        : 0);
         return snapshotTime > restorePoint
                 && change.getHeader().getCommitTime() - snapshotTime < TimeUnit.SECONDS.toMicros(retentionSeconds)
                 && !change.isClear()

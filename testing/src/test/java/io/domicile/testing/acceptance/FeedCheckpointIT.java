@@ -1,26 +1,26 @@
 package io.domicile.testing.acceptance;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import io.domicile.client.internal.FeedCollector;
-import io.domicile.client.Contents;
-import io.domicile.client.FeedStart;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
+import io.domicile.client.FeedStart;
 import io.domicile.client.Operation;
+import io.domicile.client.internal.FeedCollector;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -138,12 +138,14 @@ class FeedCheckpointIT {
         int pageCount = 40;
         Path checkpoint = directory.resolve("feed.json");
         try (DomicileClient client = CLUSTER.openClient("us-1", "admin")) {
-            List<String> cursors = client.asBlocking().openFeed(FeedStart.NOW, client.getTopology().partitionCount());
+            List<String> cursors = client.asBlocking()
+                    .openFeed(FeedStart.NOW, client.getTopology().partitionCount());
             assertThat(cursors).hasSizeGreaterThan(3);
             ClusterExtension.MAPPER.writeValue(checkpoint.toFile(), Map.of("format_version", 1, "cursors", cursors));
             client.asBlocking().createCustomer("us:large", "us-1");
             for (int index = 1; index <= pageCount; index++) {
-                client.asBlocking().put("us:large", "document-" + index, Contents.copyOf(new byte[FeedCollector.PAGE_BYTES]));
+                client.asBlocking()
+                        .put("us:large", "document-" + index, Contents.copyOf(new byte[FeedCollector.PAGE_BYTES]));
             }
             Process reader = new ProcessBuilder(
                             System.getProperty("domicile.home") + "/bin/domicile",
