@@ -72,6 +72,7 @@ Each page records one design decision: the problem, the options with their numbe
 
 - [Transactions across customers](transactions.md)
 - [Change feed](change-feed.md), and [its gaps](feed-gaps.md)
+- [Missing evidence of a transaction](missing-evidence.md)
 - [Listing customers](listing.md)
 - [Expiry of records and of idle journals](expiry.md)
 - [Exporting one version of a customer](consistent-export.md)

@@ -8,7 +8,8 @@ import java.util.OptionalLong;
  *
  * @param previousEpoch 0 for the first part; otherwise the epoch of the placement that the previous part returned
  * @param hasMore another part follows, so the customer stays refused
- * @param acceptsLostKeys the restore proceeds even if idempotency keys are lost, whose writes a retry then repeats
+ * @param acceptsLostKeys the restore proceeds even if idempotency keys are lost, after which the customer refuses new keys until those have expired, or until
+ *     {@code releaseCustomer}
  * @param exportVersion in the last part: the highest version that any of the records had when it was read, or 0 if one is unknown. The repeat of a later
  *     write then fails. Without it, the records count as including every write.
  * @param exportDigest field {@code digest} of the export. Unless it is the customer's digest in this cluster, {@code exportVersion} counts as 0.

@@ -202,13 +202,13 @@ public interface RecordStore extends AutoCloseable {
             Digest digest, ByteString fromKey, long minVersion, long maxScannedBytes, Predicate<RecordView> visitor);
 
     /**
-     * Visits the readable records from {@code fromKey} on in descending order, until {@code visitor} returns false. It
+     * Visits the readable records from {@code fromKey} to below {@code endKey} in descending order, until {@code visitor} returns false. It
      * also reads a damaged customer, and cannot run as a trial. The visitor must not call the store.
      *
      * @return false if a record may be missing or outdated: some data of the range is unreadable, or the customer's
      *     mark comes from {@link #markCustomerDamaged} or from a store of version 4 or earlier
      */
-    boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor);
+    boolean salvageRecords(Digest digest, ByteString fromKey, ByteString endKey, Predicate<StoredRecord> visitor);
 
     /**
      * Like {@link #scanSlice} for all readable records, also of a damaged customer. {@code onLoss} receives the bounds of each unreadable

@@ -287,11 +287,12 @@ public final class ModelRecordStore implements RecordStore {
     }
 
     @Override
-    public boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor) {
+    public boolean salvageRecords(
+            Digest digest, ByteString fromKey, ByteString endKey, Predicate<StoredRecord> visitor) {
         Customer customer = customers.get(digest);
         if (customer != null) {
             for (StoredRecord record :
-                    customer.records.tailMap(fromKey, true).descendingMap().values()) {
+                    customer.records.subMap(fromKey, endKey).reversed().values()) {
                 if (!visitor.test(record)) {
                     break;
                 }

@@ -162,17 +162,18 @@ public final class CustomerCommand {
                             .formatted(
                                     result.recordCount(),
                                     result.hasLostKeys()
-                                            ? "some idempotency keys may be lost"
+                                            ? "some idempotency keys may be lost; if the customer refuses new keys, 'customer release' ends that"
                                             : "all idempotency keys are kept"));
         }
     }
 
     @Command(
             name = "release",
-            description = "End a customer's quarantine, and serve its records as they are. It also takes a digest.")
+            description =
+                    "End a customer's quarantine, and serve its records as they are, or else accept that its restore has lost idempotency keys. It also takes a digest.")
     void releaseCustomer(@Mixin CustomerOptions customer, @Mixin ConfirmationOption confirmation) {
         confirmation.requireConfirmation(
-                "a release serves the quarantined records, although the customer may have been erased or may have left their jurisdiction");
+                "a release serves the quarantined records, although the customer may have been erased or may have left their jurisdiction; after a restore that has lost idempotency keys, it lets their retries take effect again");
         try (Router router = customer.connection.connect(Role.ADMIN)) {
             printPlacement(router.routeIdOrDigest(customer.id, client -> client.releaseCustomer(customer.id)));
         }

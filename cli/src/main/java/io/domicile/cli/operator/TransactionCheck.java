@@ -44,7 +44,7 @@ final class TransactionCheck {
      * The outcome of a search.
      *
      * @param partialTransactions oldest first within each jurisdiction
-     * @param uncheckedCustomers the digests of those who have left, and whose links could not all be read
+     * @param uncheckedCustomers the digests of those whose links could not all be read
      * @param erasedCustomers the digests of those who were erased in the searched time
      */
     record Result(List<Finding> partialTransactions, List<String> uncheckedCustomers, List<String> erasedCustomers) {
@@ -63,7 +63,7 @@ final class TransactionCheck {
             uncheckedCustomers.forEach(
                     digest -> lines.add(
                             "Unchecked: customer " + digest
-                                    + " has left, and not all its transactions can be listed, or one names an id that is unknown here. A counterpart here may lack its part, or be lost."));
+                                    + " has transactions that cannot be listed, or one that names an id that is unknown here. A counterpart here may lack its part, or be lost."));
             erasedCustomers.forEach(digest -> lines.add("Erased: customer " + digest
                     + " was erased in the searched time, so only its latest counterparts could be checked."));
             return lines;
@@ -73,8 +73,8 @@ final class TransactionCheck {
             if (!uncheckedCustomers.isEmpty()) {
                 throw new CommandException(
                         "customers_unchecked",
-                        ("the transactions of %d customers who have left are unchecked; run 'transaction check' once they have"
-                                        + " arrived, are intact and their nodes are upgraded, or else compare their records with their counterparts'")
+                        ("the transactions of %d customers are unchecked; run 'transaction check' once those who have left have"
+                                        + " arrived and are intact, or else compare their records with their counterparts'")
                                 .formatted(uncheckedCustomers.size()));
             }
         }

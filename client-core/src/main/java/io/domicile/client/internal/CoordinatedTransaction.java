@@ -63,6 +63,13 @@ final class CoordinatedTransaction<T> {
                             + " check the records"),
             0);
 
+    private static final Failure POSSIBLY_COMMITTED = TransactionParts.addPartIndex(
+            Requests.createFailure(
+                    FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
+                    "the customers have left or are erased, and no jurisdiction can run the transaction; an earlier call with this"
+                            + " idempotency key may have committed, so check the records"),
+            0);
+
     /** {@code partTime} is 0 after a failure, and after the replay of an idempotency key. */
     private record Reply<T>(
             T result,
@@ -299,11 +306,7 @@ final class CoordinatedTransaction<T> {
     }
 
     private void reportReplay(Reply<T> replay) {
-        if (replay.isReadUndone() || !transaction.parts.get(0).hasMutation()) {
-            consultMarkers(replay, 1, new ArrayList<>());
-        } else {
-            listener.accept(new Outcome<>(List.of(replay.result()), null));
-        }
+        consultMarkers(replay, 1, new ArrayList<>());
     }
 
     /**
@@ -320,18 +323,34 @@ final class CoordinatedTransaction<T> {
         } else if (index <= deciderIndex) {
             consultMarkers(replay, index + 1, answers);
         } else {
-            // If the first part is in effect, a missing marker or customer is no sign of a restore.
             boolean mayBeUndone = replay.isReadUndone()
-                    || answers.stream()
-                            .map(Reply::failure)
-                            .anyMatch(each -> each != null && (each.getWriteUndone() || isTransient(each)));
-            Failure failure = mayBeUndone ? judgeWrites(answers) : null;
+                    || answers.stream().map(Reply::failure).anyMatch(CoordinatedTransaction::mayHideRestore);
+            Failure failure = null;
+            if (mayBeUndone) {
+                // A first part that has replayed its write is in effect, so the transaction is not wholly undone.
+                failure = transaction.parts.get(0).hasMutation() ? POSSIBLY_UNDONE : judgeWrites(answers);
+            }
             if (failure == null) {
                 listener.accept(new Outcome<>(List.of(replay.result()), null));
             } else {
                 reportFailure(answers.get(0), failure);
             }
         }
+    }
+
+    /** Returns whether a part that has answered the lookup of its marker with {@code failure} may not be in effect. */
+    private static boolean mayHideRestore(@Nullable Failure failure) {
+        return failure != null
+                && (isAbsence(failure)
+                        ? failure.getMayHaveUndoneWrites()
+                        : failure.getCode() != MISSING_MARKER.getCode());
+    }
+
+    /** Reports {@code absence} of a transaction of which no customer resides here, so that no key or marker can deny an earlier commit. */
+    private void reportAbsence(Reply<T> reply, Failure absence) {
+        Failure cause = Objects.requireNonNull(reply.failure());
+        boolean mayHaveCommitted = hasKey() && cause.getPartIndex() == 0 && cause.getHasRecentDeparture();
+        listener.accept(new Outcome<>(List.of(reply.result()), mayHaveCommitted ? POSSIBLY_COMMITTED : absence));
     }
 
     private void retryAfterConflict(int index, Reply<T> reply, Failure failure) {
@@ -455,7 +474,7 @@ final class CoordinatedTransaction<T> {
      */
     private void findLaterCustomer(Reply<T> reply, Failure absence, int index) {
         if (index > deciderIndex || transaction.restrictsHints) {
-            listener.accept(new Outcome<>(List.of(reply.result()), absence));
+            reportAbsence(reply, absence);
             return;
         }
         locateCustomer(index, (location, failure) -> {
@@ -520,7 +539,7 @@ final class CoordinatedTransaction<T> {
             if (failure != null && isTransient(failure)) {
                 reportFailure(reply, failure);
             } else if (location.isEmpty() || (index > 0 && !location.equals(jurisdiction))) {
-                listener.accept(new Outcome<>(List.of(reply.result()), separation));
+                reportAbsence(reply, separation);
             } else {
                 compareLocations(reply, separation, index + 1, location);
             }

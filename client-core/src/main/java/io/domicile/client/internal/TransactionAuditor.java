@@ -50,7 +50,7 @@ public final class TransactionAuditor {
      * What a search has found.
      *
      * @param partialTransactions oldest first
-     * @param uncheckedCustomers those who have left, and whose links could not all be read or evaluated, or whose quarantine is unconfirmed
+     * @param uncheckedCustomers those whose links could not all be read or evaluated, or whose quarantine is unconfirmed
      * @param erasedCustomers those who were erased since the start time, with their parts and all but their newest links
      */
     public record Result(
@@ -195,7 +195,8 @@ public final class TransactionAuditor {
                     LinkPage page = response.getLinkPage();
                     if (isMoving || page.getIsIncomplete()) {
                         uncheckedCustomers.add(digest);
-                    } else if (page.getIsErased()) {
+                    }
+                    if (page.getIsErased()) {
                         erasedCustomers.add(digest);
                     }
                     // A state with a later link has all earlier parts.

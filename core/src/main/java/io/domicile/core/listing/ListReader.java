@@ -176,7 +176,7 @@ final class ListReader {
     private @Nullable StoredRecord salvageCustomerId(Digest digest) {
         StoredRecord[] lastRecord = {StoredRecord.getDefaultInstance()};
         int[] recordCount = {0};
-        store.salvageRecords(digest, SystemKeys.CUSTOMER_ID, record -> {
+        store.salvageRecords(digest, SystemKeys.CUSTOMER_ID, SystemKeys.END, record -> {
             lastRecord[0] = record;
             return ++recordCount[0] < MAX_SALVAGED_RECORD_COUNT;
         });

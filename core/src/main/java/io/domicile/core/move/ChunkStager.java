@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.routing.OwnedCustomer;
@@ -190,6 +191,9 @@ final class ChunkStager {
                     && (placement.getResidence() == Residence.RESIDENCE_PREPARED || placement.hasRecopiedVersion())
                     && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
                 staged.setRecopiedVersion(finalState.getVersion());
+            }
+            if (chunk.hasFinalState() && localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL)) {
+                EvidenceHorizons.recordArrival(staged, finalState.getMissingEvidence());
             }
         }
         return change.build();

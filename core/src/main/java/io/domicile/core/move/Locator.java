@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.routing.OwnedCustomer;
@@ -208,7 +209,10 @@ public final class Locator implements AuditEvaluator.ForeignLinks {
                 }
                 long activeMicros = customer.getHeader().getCommitTime()
                         - message.getLocate().getLinksAfterTime();
-                reply.setLinks(page.toBuilder().setIsIncomplete(activeMicros > Limits.MIN_LINK_LIFETIME_MICROS));
+                reply.setLinks(page.toBuilder()
+                        .setIsIncomplete(activeMicros > Limits.MIN_LINK_LIFETIME_MICROS
+                                || EvidenceHorizons.mayLackLinks(
+                                        placement, message.getLocate().getLinksAfterTime())));
             } else if (message.getLocate().hasPartialLink()
                     && !customer.hasLostRecords()
                     && links.hasPart(customer.getDigest(), message.getLocate().getPartialLink())) {

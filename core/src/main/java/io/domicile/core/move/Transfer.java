@@ -288,6 +288,10 @@ final class Transfer {
                     .setHasHolds(header.getPlacement().getHasHolds())
                     .setFirstDeadlineMillis(header.getFirstDeadlineMillis())
                     .setCommitTime(header.getCommitTime()));
+            if (header.getPlacement().hasMissingEvidence()) {
+                chunk.getFinalStateBuilder()
+                        .setMissingEvidence(header.getPlacement().getMissingEvidence());
+            }
         }
         return chunk.build();
     }

@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.transaction.TransactionKeys;
 import io.domicile.protocol.Digest;
@@ -27,17 +28,24 @@ final class UnreadLinks {
 
     private UnreadLinks() {}
 
-    /** Lists the counterparts of the links after {@code restorePoint}. Beyond the limits, one link without a digest replaces them. */
+    /** Lists the counterparts of the links after {@code restorePoint}. Beyond the limits, or if some may be missing, one link without a digest replaces them. */
     static List<UnreadLink> listLinks(RecordStore store, OwnedCustomer customer, long restorePoint) {
         UnreadLinks links = new UnreadLinks();
         Slice firstKey = TransactionKeys.encodeLinkKey(restorePoint + 1);
         customer.visitPendingMutations(links::addLink);
+        boolean mayLackLinks = EvidenceHorizons.mayLackLinks(customer.getPlacement(), restorePoint);
         try {
             store.scanSlice(customer.getDigest(), firstKey.toByteString(), 0, Long.MAX_VALUE, links::addLink);
         } catch (DamagedCustomerException _) {
             // An erasure needs no intact records.
+            boolean isReadable = store.salvageRecords(
+                    customer.getDigest(),
+                    firstKey.toByteString(),
+                    TransactionKeys.LINK_END,
+                    record -> links.addLink(Slice.copyOf(record.getKey()), Slice.copyOf(record.getValue())));
+            mayLackLinks |= !isReadable && customer.readLastCommitTime() > restorePoint;
         }
-        Map<Digest, Long> times = links.exceedsLimits()
+        Map<Digest, Long> times = mayLackLinks || links.exceedsLimits()
                 ? Map.of(ANY_DIGEST, customer.getNextHeader().getCommitTime())
                 : links.timesByCounterpart;
         return times.entrySet().stream()
@@ -49,15 +57,18 @@ final class UnreadLinks {
                 .toList();
     }
 
-    /** Returns whether {@code record} is a link, and there is room for more. */
     private boolean addLink(RecordView record) {
-        if (exceedsLimits() || !record.getKey().toByteString().startsWith(TransactionKeys.LINK_PREFIX)) {
+        return addLink(record.getKey(), record.getValue());
+    }
+
+    /** Returns whether {@code key} is that of a link, and there is room for more. */
+    private boolean addLink(Slice key, Slice value) {
+        if (exceedsLimits() || !key.toByteString().startsWith(TransactionKeys.LINK_PREFIX)) {
             return false;
         }
         linkCount++;
-        long decisionTime = TransactionKeys.decodeLinkKey(record.getKey());
-        Digest.joinHalves(
-                        record.getValue().parseMessage(TransactionLink.parser()).getCounterpartDigestsList())
+        long decisionTime = TransactionKeys.decodeLinkKey(key);
+        Digest.joinHalves(value.parseMessage(TransactionLink.parser()).getCounterpartDigestsList())
                 .forEach(digest -> timesByCounterpart.merge(digest, decisionTime, Math::max));
         return true;
     }

@@ -1,5 +1,6 @@
 package io.domicile.core.recovery;
 
+import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.move.Border;
 import io.domicile.core.move.IdReservations;
@@ -528,11 +529,13 @@ final class Reconciliation {
         resolver.setProofs(copy.provesErasure(erasedIncarnations), copy.provesDeparture());
         CustomerResolver.Outcome outcome = resolver.resolve(hasErasure);
         if (outcome == CustomerResolver.Outcome.ERASED && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
-            Placement.Builder erased = change.getHeaderBuilder().getPlacementBuilder();
-            erased.getMovesBuilderList()
-                    .getLast()
-                    .addAllErasedLinks(
-                            new ErasedLinks(header.getCommitTime()).selectLinks(customers.getStore(), digest));
+            new ErasedLinks(header.getCommitTime())
+                    .keepLinks(
+                            customers.getStore(),
+                            digest,
+                            header.getCommitTime(),
+                            localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL),
+                            change);
         }
         if (Customers.isResident(change.getHeader())) {
             Placement.Builder resolved = change.getHeaderBuilder().getPlacementBuilder();
@@ -551,6 +554,12 @@ final class Reconciliation {
                 && !ResultStore.tryKeepCreationResult(customers.getStore(), digest, jurisdiction, change)
                 && awaitsRepair(digest)) {
             return false;
+        }
+        if (removesRecords
+                && header.getWork().getOpenDecisionCount() > 0
+                && localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL)) {
+            EvidenceHorizons.recordLostDecisions(
+                    change.getHeaderBuilder().getPlacementBuilder(), header.getCommitTime());
         }
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
         // The home must know of a duplicate, or it would report an erasure as done while these records remain.

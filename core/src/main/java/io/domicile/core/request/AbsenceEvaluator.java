@@ -85,9 +85,11 @@ final class AbsenceEvaluator implements CommandEvaluator {
     }
 
     private Response.Builder describeAbsence(OwnedCustomer customer, Request request) {
-        return Refusals.describeAbsence(
-                customer.getAppliedHeader(),
-                request.getIssuer(),
-                localShard.getJurisdiction().name());
+        return results.describeDepartedResults(
+                customer,
+                Refusals.describeAbsence(
+                        customer.getAppliedHeader(),
+                        request.getIssuer(),
+                        localShard.getJurisdiction().name()));
     }
 }

@@ -36,7 +36,7 @@ final class PeerSalvage {
     /** Returns what {@code store} can read. */
     static SalvageReply salvageLocally(RecordStore store, Digest digest, long watermarkMillis) {
         SalvagedResults results = new SalvagedResults(watermarkMillis);
-        boolean isReadable = store.salvageRecords(digest, SystemKeys.FIRST_RESULT, results::addRecord);
+        boolean isReadable = store.salvageRecords(digest, SystemKeys.FIRST_RESULT, SystemKeys.END, results::addRecord);
         return SalvageReply.newBuilder()
                 .addAllRecords(results.listRecords())
                 .setIsReadable(isReadable)

@@ -263,12 +263,17 @@ final class PlacementCommands {
                 .setStartedAtMillis(clock.getWallMillis());
         if (destination.isEmpty()) {
             move.addAllUnreadLinks(driver.getBackupInbox().listUnreadLinks(customer));
+            Moves.commit(change, placement, move.build());
             if (localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
                 ErasedLinks links = new ErasedLinks(change.getHeader().getCommitTime());
                 customer.visitPendingMutations(links::addPendingRecord);
-                move.addAllErasedLinks(links.selectLinks(store, customer.getDigest()));
+                links.keepLinks(
+                        store,
+                        customer.getDigest(),
+                        customer.readLastCommitTime(),
+                        localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL),
+                        change);
             }
-            Moves.commit(change, placement, move.build());
         } else {
             Moves.putMove(change, placement.toBuilder().setAttempt(move.getAttempt()), move);
         }

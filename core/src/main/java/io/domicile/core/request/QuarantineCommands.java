@@ -1,5 +1,6 @@
 package io.domicile.core.request;
 
+import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.Moves;
 import io.domicile.protocol.Quarantine;
@@ -26,18 +27,23 @@ final class QuarantineCommands {
 
     private QuarantineCommands() {}
 
-    /** Makes {@code change} remove the mark, unless the answer is a failure. It never changes the residence. */
+    /** Makes {@code change} remove the mark, or else accept the loss of idempotency keys, unless the answer is a failure. It never changes the residence. */
     static Response.Builder releaseCustomer(PlacementCommands placements, Placement placement, Change.Builder change) {
+        Placement.Builder released =
+                placement.toBuilder().clearQuarantineReasons().setEpoch(placement.getEpoch() + 1);
         if (!Quarantine.isQuarantined(placement)) {
-            return Failures.create(FailureCode.FAILURE_CODE_CONDITION_FAILED, "the customer is not quarantined");
+            if (!EvidenceHorizons.refusesUnknownKeys(
+                    placement, change.getHeader().getWatermarkMillis())) {
+                return Failures.create(FailureCode.FAILURE_CODE_CONDITION_FAILED, "the customer is not quarantined");
+            }
+            EvidenceHorizons.acceptLostKeys(released);
         }
         if (!RELEASABLE_REASONS.containsAll(Quarantine.getReasons(placement))) {
             return Failures.create(
                     FailureCode.FAILURE_CODE_CONDITION_FAILED,
                     "the customer cannot be released, because it is " + describeMark(placement));
         }
-        change.getHeaderBuilder()
-                .setPlacement(placement.toBuilder().clearQuarantineReasons().setEpoch(placement.getEpoch() + 1));
+        change.getHeaderBuilder().setPlacement(released);
         return placements.describe(change.getHeader().getPlacement());
     }
 
@@ -50,7 +56,7 @@ final class QuarantineCommands {
         if (!command.getAcceptsLostKeys()) {
             return Failures.create(
                     FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
-                    "the customer's idempotency keys were lost with its records, so a retry of an earlier write takes effect again");
+                    "the customer's idempotency keys were lost with its records, so the retry of an earlier write cannot be recognized");
         }
         // The generation of a resident counts as its arrival, and no source would settle the one that a recovery has
         // set.

@@ -7,6 +7,7 @@ import static io.domicile.protocol.wire.QuarantineReason.QUARANTINE_REASON_UNFIN
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.ResultKeys;
@@ -23,8 +24,7 @@ import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.state.Damage;
 import io.domicile.core.transaction.LinkReader;
-import io.domicile.core.transaction.SalvagedDecisions;
-import io.domicile.core.transaction.SalvagedLinks;
+import io.domicile.core.transaction.SalvagedTransactions;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Limits;
@@ -85,9 +85,12 @@ final class RestoreCommand {
             return Failures.createInvalid(
                     "field results, listed_results or restore_history of the restore is malformed");
         }
+        Placement.Builder placement = customer.getPlacement().toBuilder();
         Response.Builder refusal = part.getPreviousEpoch() != 0
                 ? checkPredecessor(customer, part)
-                : part.hasExpectedVersion() ? checkVersion(customer, part) : clearRecords(customer, part, change);
+                : part.hasExpectedVersion()
+                        ? checkVersion(customer, part)
+                        : clearRecords(customer, part, change, placement);
         if (refusal != null) {
             return refusal;
         } else if (repeatsLastRestore(customer, part)) {
@@ -100,8 +103,7 @@ final class RestoreCommand {
                     FailureCode.FAILURE_CODE_MOVE_IN_PROGRESS,
                     Moves.describeRestoreRefusal(customer.getDigest(), undecided));
         }
-        Placement.Builder placement = Quarantine.clearMark(customer.getPlacement().toBuilder())
-                .setEpoch(customer.getPlacement().getEpoch() + 1);
+        Quarantine.clearMark(placement).setEpoch(customer.getPlacement().getEpoch() + 1);
         // The first part of a restore removes every reason, so a resolve has added this one since, for a part that the
         // file lacks.
         if (Quarantine.getReasons(customer.getPlacement())
@@ -114,7 +116,7 @@ final class RestoreCommand {
             counters.count(Counter.CUSTOMERS_RESTORED);
         }
         long version = change.getHeader().getVersion() + 1;
-        change.getHeaderBuilder().setVersion(version).setPlacement(placement);
+        change.getHeaderBuilder().setVersion(version);
         part.getOperationsList()
                 .forEach(put -> Timers.addRecord(
                         change,
@@ -125,7 +127,8 @@ final class RestoreCommand {
                                 .setExpiresAtMillis(Deadlines.encodeDeadline(put.getDeadlineMillis()))
                                 .setVersion(version)
                                 .build()));
-        restoreKeys(customer, part, change);
+        restoreKeys(customer, part, change, placement);
+        change.getHeaderBuilder().setPlacement(placement);
         // Release 0.4.0 would take the link of a restore for that of a transaction.
         if (part.getCounterpartDigestsCount() > 0 && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
             change.addMutations(LinkReader.createRestoreLink(change.getHeader(), incarnations.getCurrent(), part));
@@ -139,7 +142,7 @@ final class RestoreCommand {
 
     /** Makes {@code change} remove all records but the id, the stored results, links and open decisions, or returns why it must not. */
     private Response.@Nullable Builder clearRecords(
-            OwnedCustomer customer, RestoreRecords part, Change.Builder change) {
+            OwnedCustomer customer, RestoreRecords part, Change.Builder change, Placement.Builder placement) {
         if (!customer.hasLostRecords() && !Quarantine.isQuarantined(customer.getPlacement())) {
             return refuseCondition("the customer's records are not known to be damaged, so they were not replaced");
         }
@@ -168,34 +171,41 @@ final class RestoreCommand {
             }
         }
         boolean isListed = canListResults && ListedResults.coversResults(customer, part);
-        String cause = part.getAcceptsLostKeys() ? null : findLossCause(customer, results, isListed);
-        if (cause != null) {
+        String cause = findLossCause(customer, results, isListed);
+        // The records of a backup come with the keys of all their writes.
+        boolean refusesUnknownKeys = hasHorizons() && !part.hasRestoredVersion();
+        if (cause != null && !part.getAcceptsLostKeys()) {
             Response.Builder refusal = Failures.create(
                     FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
                     cause
                             + (canListResults
                                     ? ""
                                     : ", so a restore keeps only " + results.getRecordsCount() + " stored results")
-                            + ", and a retry of a write whose key is lost takes effect again");
+                            + (refusesUnknownKeys
+                                    ? ", and the customer then refuses new idempotency keys until the lost ones have expired, or until 'customer release'"
+                                    : ", and a retry of a write whose key is lost takes effect again"));
             refusal.getFailureBuilder().setCanListResults(canListResults);
             return refusal;
         }
-        // The time needs level 2: a node of release 0.4.0 never sets accepts_lost_decision, so its intent would stay
-        // locked.
-        long lostDecisionsTime = SalvagedDecisions.addDecisions(store, customer, change);
-        change.setClear(true)
-                .addAllMutations(results.getRecordsList())
-                .addAllMutations(SalvagedLinks.salvageLinks(
-                        store, customer.getDigest(), change.getHeader(), incarnations.getCurrent()))
-                .addMutations(LinkReader.createHorizon(
-                        change.getHeader().getCommitTime(),
-                        change.getHeader().getWatermarkMillis(),
-                        hasNewLevel ? lostDecisionsTime : 0))
-                .addMutations(createIdRecord(part));
+        change.setClear(true).addAllMutations(results.getRecordsList()).addMutations(createIdRecord(part));
+        SalvagedTransactions.keepRecords(store, customer, incarnations.getCurrent(), hasHorizons(), change, placement);
+        if (hasHorizons() && (cause != null || isRecreated(customer))) {
+            EvidenceHorizons.recordLostResults(
+                    placement, change.getHeader(), resultStore.computeKeyRetentionMillis(), refusesUnknownKeys);
+        }
         if (isListed) {
             ListedResults.addMark(change);
         }
         return null;
+    }
+
+    private boolean hasHorizons() {
+        return localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL);
+    }
+
+    /** Returns whether {@code PrepareRestore} has made a lost customer a resident, who has no records yet. */
+    private static boolean isRecreated(OwnedCustomer customer) {
+        return !customer.hasLostRecords() && customer.getAppliedRecord(SystemKeys.CUSTOMER_ID) == null;
     }
 
     /** Returns why a restore that starts with {@code results} may lose idempotency keys, or null. */
@@ -251,7 +261,8 @@ final class RestoreCommand {
     }
 
     /** Records which writes the restore undoes, and stores the results of those that it brings back. */
-    private void restoreKeys(OwnedCustomer customer, RestoreRecords part, Change.Builder change) {
+    private void restoreKeys(
+            OwnedCustomer customer, RestoreRecords part, Change.Builder change, Placement.Builder placement) {
         Map<ByteString, StoredRecord> keptRecords = new HashMap<>();
         if (change.getClear()) {
             change.getMutationsList().forEach(record -> keptRecords.put(record.getKey(), record));
@@ -270,7 +281,12 @@ final class RestoreCommand {
                 boolean isForeign =
                         !part.getExportDigest().equals(customer.getDigest().toString())
                                 || Long.compareUnsigned(part.getExportVersion(), version) >= 0;
-                restore.setRestoredVersion(version - 1).setExportVersion(isForeign ? 0 : part.getExportVersion());
+                // Damage has destroyed the record of an earlier restore, which may have undone any write.
+                boolean lacksHistory = history == null
+                        && EvidenceHorizons.mayHaveUndoneWrites(
+                                customer.getPlacement(), change.getHeader().getWatermarkMillis());
+                restore.setRestoredVersion(version - 1)
+                        .setExportVersion(isForeign || lacksHistory ? 0 : part.getExportVersion());
             }
             if (part.hasResultVersions()) {
                 restore.setResultVersions(part.getResultVersions());
@@ -280,6 +296,9 @@ final class RestoreCommand {
                     .getRestoresList();
             history = UndoneWrites.addRestore(history, earlierRestores, restore.build());
             change.addMutations(history);
+            if (hasHorizons()) {
+                EvidenceHorizons.recordRestore(placement, change.getHeader(), resultStore.computeKeyRetentionMillis());
+            }
         }
         long expiryMillis = change.getHeader().getWatermarkMillis() + resultStore.computeKeyRetentionMillis();
         Slice earlierHistory = Slice.copyOf(part.getRestoreHistory());

@@ -1,8 +1,10 @@
 package io.domicile.core.result;
 
+import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.RecordReader;
 import io.domicile.core.customer.ResultKeys;
+import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.transaction.PartExecutor;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
@@ -53,15 +55,21 @@ final class KeyMarkers {
     }
 
     /** Answers a part without the idempotency key that asks for the outcome of an earlier call. Returns null if none has committed. */
-    static Response.@Nullable Builder findReplay(RecordReader reader, RequestView request) {
+    static Response.@Nullable Builder findReplay(OwnedCustomer customer, RequestView request) {
         TransactionPart part = request.getPart();
-        RecordView marker = new RecordView();
-        if (!part.hasFailure()
-                || !part.getFingerprint().isEmpty()
-                || !reader.readRecord(ResultKeys.encodeMarker(part.getMarker()), marker)) {
+        if (!part.hasFailure() || !part.getFingerprint().isEmpty()) {
             return null;
         }
-        Response.Builder refusal = RestoredKeys.findRefusal(reader, request, marker);
+        RecordView marker = new RecordView();
+        if (!customer.readLatestRecord(ResultKeys.encodeMarker(part.getMarker()), marker)) {
+            return EvidenceHorizons.mayLackResults(
+                            customer.getPlacement(), customer.getNextHeader().getWatermarkMillis())
+                    ? Failures.markPermanent(Failures.create(
+                            FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
+                            "a restore may have lost the customer's marker of an earlier call; check the records"))
+                    : null;
+        }
+        Response.Builder refusal = RestoredKeys.findRefusal(customer::readLatestRecord, request, marker);
         return refusal != null ? refusal : Response.newBuilder().setTransaction(TransactionResult.getDefaultInstance());
     }
 

@@ -2,7 +2,9 @@ package io.domicile.core.result;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.core.customer.Failures;
+import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.RecordReader;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.StoredResults;
@@ -34,6 +36,7 @@ import io.domicile.protocol.wire.KeyLookup;
 import io.domicile.protocol.wire.KeyedResult;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.OperationType;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StoredRecord;
@@ -42,6 +45,7 @@ import io.domicile.protocol.wire.TransactionPart;
 import io.domicile.storage.ReadLimitException;
 import io.domicile.storage.RecordStore;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +98,9 @@ public final class ResultStore {
     /** Returns why a request without an earlier answer must not run, or null. Such a refusal is not stored. */
     public Response.@Nullable Builder checkNewRequest(OwnedCustomer customer, RequestView request) {
         Response.Builder refusal = requestIds.checkDelay(customer, request, usesKey(request));
+        if (refusal == null && customer.getPlacement().hasMissingEvidence()) {
+            refusal = checkLostResults(customer, request);
+        }
         return refusal != null ? refusal : checkPendingKeys(customer::readLatestRecord, request);
     }
 
@@ -110,7 +117,44 @@ public final class ResultStore {
 
     /** Answers a part without the idempotency key that asks for the outcome of an earlier call. Returns null if none has committed. */
     public Response.@Nullable Builder findMarkerAnswer(OwnedCustomer customer, RequestView request) {
-        return KeyMarkers.findReplay(customer::readLatestRecord, request);
+        return KeyMarkers.findReplay(customer, request);
+    }
+
+    /** Adds to the {@code absence} of a customer what its tombstone knows about the results and markers that have left with it. */
+    public Response.Builder describeDepartedResults(OwnedCustomer customer, Response.Builder absence) {
+        Placement placement = customer.getPlacement();
+        long retentionStartMillis =
+                Math.max(0, customer.getMedianClock().getLowerWallMillis() - computeKeyRetentionMillis());
+        absence.getFailureBuilder()
+                .setHasRecentDeparture(Moves.findLastDeparture(placement) != null
+                        && Moves.mayHaveLeftAfter(placement, TimeUnit.MILLISECONDS.toMicros(retentionStartMillis)))
+                .setMayHaveUndoneWrites(EvidenceHorizons.mayHaveUndoneWrites(
+                        placement, customer.getHeader().getWatermarkMillis()));
+        return absence;
+    }
+
+    private static Response.@Nullable Builder checkLostResults(OwnedCustomer customer, RequestView request) {
+        Placement placement = customer.getPlacement();
+        if (!request.hasTransaction()) {
+            return null;
+        } else if (usesKey(request)) {
+            return EvidenceHorizons.refusesUnknownKeys(
+                            placement, customer.getNextHeader().getWatermarkMillis())
+                    ? Failures.create(
+                            FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
+                            "a restore has lost idempotency keys of the customer, so an earlier call with this key may have taken effect;"
+                                    + " new keys are refused until the lost ones have expired, or an operator runs 'customer release'")
+                    : null;
+        }
+        return request.getAfterUnknownOutcome()
+                        && EvidenceHorizons.mayLackRequestId(
+                                placement,
+                                customer.getNextHeader().getWatermarkMillis(),
+                                request.getRequestId().getCreatedAtMillis())
+                ? Failures.markPermanent(Failures.create(
+                        FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN,
+                        "a restore may have lost the result of an earlier attempt"))
+                : null;
     }
 
     /** Returns the answer that the header of an absent customer keeps for the key of a creation, a move or an erasure, or null. */

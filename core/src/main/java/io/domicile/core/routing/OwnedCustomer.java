@@ -552,7 +552,8 @@ public final class OwnedCustomer implements AdmissionContext, ExpiryContext {
         customers.getStore().setNonBlocking(false);
     }
 
-    private long readLastCommitTime() {
+    /** Returns the commit time of the last proposal, or else of the applied header. */
+    public long readLastCommitTime() {
         Proposals.Proposal pending = findLastProposal();
         return (pending != null ? getProposals().readHeader(pending) : header).getCommitTime();
     }

@@ -2,6 +2,7 @@ package io.domicile.core.transaction;
 
 import io.domicile.core.command.CommandEvaluator;
 import io.domicile.core.command.Evaluation;
+import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Incarnations;
@@ -82,8 +83,11 @@ public final class AuditEvaluator implements CommandEvaluator {
         } else if (hasRecovered && isResident) {
             page = links.readPage(
                     customer.getDigest(), Moves.getArrivalGeneration(generation, placement), step.getListLinks());
-            if (page != null && LossMarks.needsAcceptance(placement)) {
-                page = page.toBuilder().setIsRolledBack(true).build();
+            if (page != null) {
+                page = page.toBuilder()
+                        .setIsRolledBack(LossMarks.needsAcceptance(placement))
+                        .setIsIncomplete(EvidenceHorizons.mayLackLinks(placement, step.getListLinks()))
+                        .build();
             }
         } else if (hasRecovered && placement.getErased()) {
             page = ErasedLinks.readPage(placement, step.getListLinks(), incarnations.getCurrent());

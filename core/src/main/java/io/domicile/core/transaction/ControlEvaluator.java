@@ -322,8 +322,7 @@ public final class ControlEvaluator implements CommandEvaluator {
             }
         }
         if (!inquiry.getAcceptsLostDecision()
-                && Customers.isResident(customer.getPlacement())
-                && inquiry.getPrepareTime() < SalvagedDecisions.readLossTime(store, customer)) {
+                && SalvagedTransactions.mayLackDecision(store, customer, inquiry.getPrepareTime())) {
             return evaluation.reply(createDamageRefusal());
         }
         if (customer.getHeader().getSequence() == 0) {

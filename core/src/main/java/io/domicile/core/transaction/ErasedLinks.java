@@ -1,5 +1,7 @@
 package io.domicile.core.transaction;
 
+import com.google.protobuf.ByteString;
+import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.core.customer.Moves;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
@@ -9,6 +11,7 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.LinkPage;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Placement;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.TransactionLink;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
@@ -20,6 +23,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * The links that a tombstone keeps after an erasure, because each can be the only trace of a part that a later recovery loses. One
@@ -33,6 +37,7 @@ public final class ErasedLinks {
 
     private final NavigableMap<Long, TransactionLink> linksByTime = new TreeMap<>();
     private final long minDecisionTime;
+    private long oldestScannedTime;
 
     /** Collects the links of a customer who is erased at the hybrid {@code erasureTime}. */
     public ErasedLinks(long erasureTime) {
@@ -46,32 +51,57 @@ public final class ErasedLinks {
         }
     }
 
-    /** Returns the value of {@code Move.erased_links}. */
-    public List<TransactionLink> selectLinks(RecordStore store, Digest digest) {
-        try {
-            store.scanRecords(
-                    digest,
-                    TransactionKeys.encodeLinkKey(minDecisionTime).toByteString(),
-                    TransactionKeys.encodeLinkKey(Long.MAX_VALUE).toByteString(),
-                    /* reverse= */ true,
-                    record -> {
-                        addLink(Slice.copyOf(record.getKey()), Slice.copyOf(record.getValue()));
-                        return linksByTime.size() < MAX_SCANNED_COUNT;
-                    });
-        } catch (DamagedCustomerException _) {
-            // An erasure needs no intact records.
+    /**
+     * Adds the links to the {@code change} that commits the erasure, and records which links and decisions it drops.
+     *
+     * @param lastTime the commit time of the customer's previous change
+     * @param hasHorizons feature level 3 is active
+     */
+    public void keepLinks(RecordStore store, Digest digest, long lastTime, boolean hasHorizons, Change.Builder change) {
+        long lostTime = readLinks(store, digest) ? 0 : lastTime;
+        if (linksByTime.size() >= MAX_SCANNED_COUNT) {
+            lostTime = Math.max(lostTime, oldestScannedTime - 1);
         }
         List<TransactionLink> links = new ArrayList<>();
-        Set<Digest> counterparts = new HashSet<>();
+        Set<Digest> keptCounterparts = new HashSet<>();
         int keptBytes = 0;
         for (TransactionLink link : linksByTime.descendingMap().values()) {
-            if (keptBytes + link.getSerializedSize() <= MAX_KEPT_BYTES
-                    && counterparts.addAll(Digest.joinHalves(link.getCounterpartDigestsList()))) {
-                links.add(link);
-                keptBytes += link.getSerializedSize();
+            List<Digest> counterparts = Digest.joinHalves(link.getCounterpartDigestsList());
+            if (keptCounterparts.containsAll(counterparts)) {
+                continue;
+            } else if (keptBytes + link.getSerializedSize() > MAX_KEPT_BYTES) {
+                lostTime = Math.max(lostTime, link.getDecisionTime());
+                continue;
             }
+            keptCounterparts.addAll(counterparts);
+            links.add(link);
+            keptBytes += link.getSerializedSize();
         }
-        return links.reversed();
+        Placement.Builder placement = change.getHeaderBuilder().getPlacementBuilder();
+        placement.getMovesBuilderList().getLast().addAllErasedLinks(links.reversed());
+        if (hasHorizons) {
+            EvidenceHorizons.recordLostLinks(placement, lostTime);
+            // Only a damaged customer, or one whose erasure a recovery repeats, is erased with open decisions.
+            boolean hasDecisions = change.getHeaderBuilder().getWork().getOpenDecisionCount() > 0;
+            EvidenceHorizons.recordLostDecisions(placement, hasDecisions ? lastTime : 0);
+        }
+    }
+
+    /** Returns false if some links may be unreadable. An erasure needs no intact records. */
+    private boolean readLinks(RecordStore store, Digest digest) {
+        ByteString firstKey = TransactionKeys.encodeLinkKey(minDecisionTime).toByteString();
+        Predicate<StoredRecord> visitor = record -> {
+            Slice key = Slice.copyOf(record.getKey());
+            addLink(key, Slice.copyOf(record.getValue()));
+            oldestScannedTime = TransactionKeys.decodeLinkKey(key);
+            return linksByTime.size() < MAX_SCANNED_COUNT;
+        };
+        try {
+            store.scanRecords(digest, firstKey, TransactionKeys.LINK_END, /* reverse= */ true, visitor);
+            return true;
+        } catch (DamagedCustomerException _) {
+            return store.salvageRecords(digest, firstKey, TransactionKeys.LINK_END, visitor);
+        }
     }
 
     private void addLink(Slice key, Slice value) {
@@ -117,7 +147,9 @@ public final class ErasedLinks {
     }
 
     private static LinkPage readPage(Placement placement, long afterTime, int arrivalAttempt, int incarnation) {
-        LinkPage.Builder page = LinkPage.newBuilder().setIsErased(true);
+        LinkPage.Builder page = LinkPage.newBuilder()
+                .setIsErased(true)
+                .setIsIncomplete(EvidenceHorizons.mayLackLinks(placement, afterTime));
         for (TransactionLink link : getErasure(placement).getErasedLinksList()) {
             boolean isFromOtherStay = link.getGeneration() < arrivalAttempt;
             if (link.getDecisionTime() > afterTime && (isFromOtherStay || link.getIncarnation() < incarnation)) {

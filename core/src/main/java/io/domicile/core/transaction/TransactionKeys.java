@@ -11,11 +11,13 @@ import java.nio.ByteBuffer;
 public final class TransactionKeys {
     public static final ByteString INTENT = SystemKeys.INTENT;
 
-    /** A restore keeps the {@link SalvagedDecisions}. */
     static final ByteString DECISION_PREFIX = createPrefix('d');
+    static final ByteString DECISION_END = createPrefix('e');
 
-    /** It precedes {@link SystemKeys#FIRST_RESULT}, so a restore keeps only the {@link SalvagedLinks}. Decision time 0 is the key of the link horizon. */
+    /** Decision time 0 is the key of the link horizon. */
     public static final ByteString LINK_PREFIX = createPrefix('g');
+
+    public static final ByteString LINK_END = createPrefix('h');
 
     private static final int PREFIX_BYTES = 2;
 

@@ -379,8 +379,9 @@ public final class SegmentStore implements RecordStore {
     }
 
     @Override
-    public boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor) {
-        return reader.salvageRecords(digest, fromKey, visitor);
+    public boolean salvageRecords(
+            Digest digest, ByteString fromKey, ByteString endKey, Predicate<StoredRecord> visitor) {
+        return reader.salvageRecords(digest, fromKey, endKey, visitor);
     }
 
     @Override

@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 
 class SegmentStoreSalvageTest {
     private static final Digest DIGEST = createDigest(1);
+    private static final ByteString END_KEY = ByteString.fromHex("ffff");
     private static final ByteString FROM_KEY = ByteString.copyFromUtf8("m");
     private static final String LARGE_VALUE = "large".repeat(240);
     private static final List<StoredRecord> RANGE = IntStream.range(10, 40)
@@ -75,6 +76,19 @@ class SegmentStoreSalvageTest {
     }
 
     @Test
+    void visitsOnlyRecordsBelowEndKey() {
+        RecordStore store = simulation.reopenAfterCrash();
+        addChangeAndSalvage(store);
+        for (int count = 0; count < RANGE.size(); count++) {
+            salvaged.clear();
+
+            assertThat(store.salvageRecords(DIGEST, FROM_KEY, RANGE.get(count).getKey(), salvaged::add))
+                    .isTrue();
+            assertThat(salvaged).isEqualTo(RANGE.subList(0, count).reversed());
+        }
+    }
+
+    @Test
     void lookupFindsRecordOrReportsItsLoss() {
         SimulatedDisk.Snapshot snapshot = disk.takeSnapshot();
         StoredRecord expected = RANGE.getLast();
@@ -86,7 +100,7 @@ class SegmentStoreSalvageTest {
                 disk.restoreSnapshot(snapshot);
                 disk.corruptBit(path, offset);
                 RecordStore store = simulation.openStore();
-                store.salvageRecords(DIGEST, ByteString.EMPTY, _ -> true);
+                store.salvageRecords(DIGEST, ByteString.EMPTY, END_KEY, _ -> true);
                 salvaged.clear();
 
                 if (store.salvageRecord(DIGEST, expected.getKey(), salvaged::add)) {
@@ -127,12 +141,12 @@ class SegmentStoreSalvageTest {
         assertThat(addChangeAndSalvage(store)).isFalse();
         assertThat(salvaged).isEqualTo(RANGE.reversed());
         store.apply(DIGEST, createHeader(5, 0), true, List.of());
-        assertThat(store.salvageRecords(DIGEST, FROM_KEY, _ -> true)).isTrue();
+        assertThat(store.salvageRecords(DIGEST, FROM_KEY, END_KEY, _ -> true)).isTrue();
     }
 
     private boolean addChangeAndSalvage(RecordStore store) {
         store.apply(DIGEST, createHeader(4, 0), false, List.of(RANGE.getFirst()));
         salvaged.clear();
-        return store.salvageRecords(DIGEST, FROM_KEY, salvaged::add);
+        return store.salvageRecords(DIGEST, FROM_KEY, END_KEY, salvaged::add);
     }
 }

@@ -144,6 +144,13 @@ class CustomerRestoreIT {
         assertThatThrownBy(() -> client.transact("eu:lost", List.of(Operation.add("balance", 100)), binaryKey))
                 .hasMessageContaining("before an export");
         assertThat(client.get("eu:lost", "balance").value()).isEqualTo(Contents.ofUtf8("100"));
+
+        List<Operation> payment = List.of(Operation.add("balance", 1));
+        RequestOptions newKey = RequestOptions.withIdempotencyKey("after the restore");
+        assertThatThrownBy(() -> client.transact("eu:lost", payment, newKey)).hasMessageContaining("customer release");
+        CLUSTER.runCommand("customer", "release", "eu:lost", "--yes").requireSuccess();
+        client.transact("eu:lost", payment, newKey);
+        assertThat(client.get("eu:lost", "balance").value()).isEqualTo(Contents.ofUtf8("101"));
     }
 
     @Test

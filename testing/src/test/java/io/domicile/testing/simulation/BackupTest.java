@@ -28,6 +28,7 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.StartMove;
+import io.domicile.protocol.wire.TransactionAudit;
 import io.domicile.storage.disk.SimulatedDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -292,6 +293,31 @@ class BackupTest {
 
             script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
             awaitBackup(script, checkers.get(EU));
+        });
+    }
+
+    @Test
+    void purgeOfQuarantinedCustomerEndsAfterRelease() {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            backups.getAgent(EU).stop(false);
+            int attempt = startPurge(script);
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_ERASING);
+            script.cluster.monitor.quarantine.allowOperatorMark(EU, script.customer.digest());
+            ExpirySteps.sendRequest(
+                    script,
+                    script.customer
+                            .createRequest()
+                            .setTransactionAudit(TransactionAudit.newBuilder().setQuarantine(true))
+                            .build());
+            backups.getAgent(EU).start();
+            script.runForMillis(20_000);
+            assertThat(script.getMove(EU, attempt).getWaitingForList())
+                    .containsExactly(backups.getAgent(EU).backup.name());
+
+            ExpirySteps.sendRequest(script, QuarantineSteps.createRelease(script.customer));
+
+            script.waitForMoveReport(EU, attempt, MoveState.MOVE_STATE_DONE);
         });
     }
 

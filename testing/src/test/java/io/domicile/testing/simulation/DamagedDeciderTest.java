@@ -12,14 +12,12 @@ import io.domicile.protocol.wire.OperationType;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.TransactionId;
-import io.domicile.testing.KnownBugException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Damage to the customer who decides a transaction does not make the other parties unavailable. */
 class DamagedDeciderTest {
@@ -111,9 +109,6 @@ class DamagedDeciderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The scan for decisions ends among the stored results",
-            withExceptions = KnownBugException.class)
     void restoreKeepsReadableDecisionBehindManyResults() {
         TransferScript.run(transfers -> {
             FaultScript script = transfers.script;
@@ -134,13 +129,7 @@ class DamagedDeciderTest {
             restoreBalance(transfers, transfers.payee, 10);
             resolvePayerIntent(transfers);
 
-            Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
-            if (balance.isEmpty()) {
-                restoreBalance(transfers, transfers.payer, 90);
-            }
-            KnownBugException.throwIf(
-                    balance.isEmpty(), "the payer's committed part is aborted, and the payer is quarantined");
-            assertThat(balance).contains(90L);
+            assertThat(transfers.findBalance(EU, transfers.payer)).contains(90L);
         });
     }
 
@@ -175,9 +164,6 @@ class DamagedDeciderTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The erasure of a damaged decider removes its open decisions",
-            withExceptions = KnownBugException.class)
     void keepsCommittedPartThatInquiresAfterErasure() {
         TransferScript.run(transfers -> {
             commitWithoutResolve(transfers);
@@ -188,14 +174,11 @@ class DamagedDeciderTest {
             resolvePayerIntent(transfers);
 
             Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
-            KnownBugException.checkPromise(() -> assertThat(balance).isIn(Optional.empty(), Optional.of(90L)));
+            assertThat(balance).isIn(Optional.empty(), Optional.of(90L));
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Below level 2, a restore stores no mark of a lost decision",
-            withExceptions = KnownBugException.class)
     void keepsCommittedPartThatInquiresAfterRestoreBeforeFinalize() {
         Topology topology =
                 ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT, FeatureSet.RELEASE_0_5_LEVEL - 1);
@@ -207,25 +190,27 @@ class DamagedDeciderTest {
             resolvePayerIntent(transfers);
 
             Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
-            KnownBugException.checkPromise(() -> assertThat(balance).isIn(Optional.empty(), Optional.of(90L)));
+            assertThat(balance).isIn(Optional.empty(), Optional.of(90L));
         });
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A first part that writes replays without asking the others",
-            withExceptions = KnownBugException.class)
     void repeatReportsCreditThatRestoreHasDropped() {
         TransferScript.run(transfers -> {
             assertThat(transfers.pay(10, "payment").failure()).isNull();
             transfers.script.runForMillis(5_000);
             markPayeeDamaged(transfers);
-            restoreBalance(transfers, transfers.payee, 0);
+            Request.Builder restore = PartialTransactionTest.createRestore(transfers.payee, 0);
+            // Like the command line. A restore without this field declares that its records have every write.
+            restore.getRestoreRecordsBuilder().setExportVersion(0);
+            assertThat(ExpirySteps.sendRequest(transfers.script, restore.build()))
+                    .matches(Response::hasPlacement);
 
             var repeat = transfers.pay(10, "payment");
 
             assertThat(transfers.findBalance(EU, transfers.payee)).contains(0L);
-            KnownBugException.checkPromise(() -> assertThat(repeat.failure()).isNotNull());
+            assertThat(repeat.failure().getCode()).isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+            assertThat(transfers.findBalance(EU, transfers.payer)).contains(90L);
         });
     }
 

@@ -60,7 +60,7 @@ class DiscardedErasureRecoveryTest {
         });
     }
 
-    private static void logErasureInIsolation(FaultScript script) {
+    static void logErasureInIsolation(FaultScript script) {
         SimulatedNode survivor = script.getNode(EU, 0);
         script.cutLinks((from, to) -> from == survivor.machine || to == survivor.machine);
         Placement placement = script.cluster
@@ -68,8 +68,6 @@ class DiscardedErasureRecoveryTest {
                 .getTracker(script.customer)
                 .getLatestHeader(EU)
                 .getPlacement();
-        script.cluster.monitor.quarantine.observeCall(
-                EU, TransferScript.createMove(script.customer, "").build());
         DiscardedEntryRecoveryTest.sendUncommitted(
                 script,
                 survivor,

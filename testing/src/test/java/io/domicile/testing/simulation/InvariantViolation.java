@@ -30,6 +30,8 @@ final class InvariantViolation extends AssertionError {
         BALANCES,
         /** No idempotency key takes effect twice, and its answer agrees with the records. */
         IDEMPOTENCY,
+        /** Whatever drops a decision, a link or a key records that, and no node takes the absence for proof. */
+        EVIDENCE,
         HOLD,
         EXPIRY,
         LISTING,

@@ -18,7 +18,6 @@ import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
-import io.domicile.testing.KnownBugException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -29,7 +28,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Restores a damaged customer whose stored results exceed one change. */
 class ManyKeysRestoreTest {
@@ -64,31 +62,26 @@ class ManyKeysRestoreTest {
                 .isFalse();
     }
 
-    /** Only the promise fails: the repeated restore does report the loss. */
     @Test
-    @ExpectedToFail(
-            value = "Only the interrupted command had the keys above 8 MiB",
-            withExceptions = KnownBugException.class)
-    void repeatOfInterruptedRestoreKeepsOldestOfManyKeys() {
+    void refusesKeyThatInterruptedRestoreHasDropped() {
         boolean isRepeated = restoreLongKeys(script -> {
             resendResults(script, /* isInterrupted= */ true, /* acceptsLostKeys= */ false);
             return acceptLoss(script, "an interrupted restore has dropped idempotency keys");
         });
 
-        KnownBugException.throwIf(isRepeated, "the repeat of the oldest write has taken effect again");
+        assertThat(isRepeated).isFalse();
     }
 
-    /** Only the promise fails: the restore does report the loss. */
     @Test
-    @ExpectedToFail(value = "A peer contributes at most 8 MiB of keys", withExceptions = KnownBugException.class)
-    void restoreKeepsOldestOfManyKeysThatOnlyOtherReplicasCanRead() {
+    void refusesOldestOfManyKeysThatOnlyOtherReplicasCouldRead() {
         boolean isRepeated = restoreLongKeys(script -> {
             damageText(script, script.getNode(EU, 0), LONG_KEY_PREFIX + 0, /* failsReads= */ false);
             assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
             assertThat(script.cluster.listNodes(EU))
                     .map(node -> node.findShard(0)
                             .store
-                            .salvageRecords(script.customer.digest(), SystemKeys.FIRST_RESULT, _ -> true))
+                            .salvageRecords(
+                                    script.customer.digest(), SystemKeys.FIRST_RESULT, SystemKeys.END, _ -> true))
                     .as("whether each replica can read all results")
                     .containsExactly(false, true, true);
             Request.Builder lastPart = createRestore(script);
@@ -97,7 +90,7 @@ class ManyKeysRestoreTest {
             return lastPart;
         });
 
-        KnownBugException.throwIf(isRepeated, "the repeat of the oldest write has taken effect again");
+        assertThat(isRepeated).isFalse();
     }
 
     /** The first part has {@code listed_version}, although no refusal below level 2 asks for it. */
@@ -168,11 +161,7 @@ class ManyKeysRestoreTest {
 
     private static boolean restoreLongKeys(Function<FaultScript, Request.Builder> lastPartFactory) {
         return restoreManySmallResults(
-                FeatureSet.RELEASE_0_5_LEVEL,
-                LONG_KEY_COUNT,
-                LONG_KEY_PREFIX,
-                /* exceedsLimit= */ true,
-                lastPartFactory);
+                FeatureSet.HIGHEST.level(), LONG_KEY_COUNT, LONG_KEY_PREFIX, /* exceedsLimit= */ true, lastPartFactory);
     }
 
     /** Returns whether the repeat of the oldest write takes effect again. */

@@ -45,6 +45,7 @@ final class Monitor {
     final RecoveredHistory recoveredHistory = new RecoveredHistory();
     final GapChecker gaps = new GapChecker();
     final QuarantineChecker quarantine;
+    final EvidenceChecker evidence;
     /** The customers that a scripted test creates in bulk. They have no markers and no trackers. */
     final Set<Digest> unmarkedDigests = new HashSet<>();
 
@@ -71,6 +72,8 @@ final class Monitor {
         residency = new ResidencyChecker(environment, customers, trackers, devices);
         quarantine = new QuarantineChecker(environment);
         responseListeners.add(quarantine::checkResponse);
+        evidence = new EvidenceChecker(environment);
+        responseListeners.add(evidence::checkResponse);
         receipts = new ReceiptChecker(devices);
         moveListeners.addAll(List.of(residency, receipts));
     }
@@ -102,8 +105,10 @@ final class Monitor {
         leaders.forgetTerms(jurisdiction);
         trackers.forEach(tracker -> tracker.beginLoss(jurisdiction));
         quarantine.beginLoss(jurisdiction);
+        evidence.beginLoss(jurisdiction);
         return () -> {
             quarantine.endLoss(jurisdiction);
+            evidence.endLoss(jurisdiction);
             trackers.forEach(tracker -> tracker.endLoss(jurisdiction));
         };
     }

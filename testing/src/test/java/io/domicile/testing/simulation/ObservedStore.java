@@ -242,8 +242,9 @@ record ObservedStore(
     }
 
     @Override
-    public boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor) {
-        return delegate.salvageRecords(digest, fromKey, visitor);
+    public boolean salvageRecords(
+            Digest digest, ByteString fromKey, ByteString endKey, Predicate<StoredRecord> visitor) {
+        return delegate.salvageRecords(digest, fromKey, endKey, visitor);
     }
 
     @Override

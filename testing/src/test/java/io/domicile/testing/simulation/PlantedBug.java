@@ -356,6 +356,7 @@ enum PlantedBug {
     FILTER_WITHOUT_READ_INDEX("core.residence.NonResidentFilter", "|| !checkReadIndex()", "", Invariant.RESIDENCY),
     FILTER_CONFIRMS_FOREIGN_ID(
             "client.internal.ResidenceFilters", "jurisdiction.equals(call.getIssuer())", "true", Invariant.RESIDENCY),
+    ERASURE_DROPS_LINKS_UNRECORDED("core.transaction.ErasedLinks", "links.add(link);", "", Invariant.EVIDENCE),
     FILTER_SURVIVES_GAP("client.internal.ResidenceFilters", "lease.getTag() == tag", "true", Invariant.RESIDENCY),
     DEPARTURE_MISSING_FROM_CLIENT_FILTER(
             "client.internal.ResidenceLease", "departureListener.accept(change);", "", Invariant.RESIDENCY),
@@ -389,6 +390,9 @@ enum PlantedBug {
 
     /** Returns the start of the range of seeds that checks the expected invariants. */
     long getFirstSeed() {
+        if (expectedInvariants.contains(Invariant.EVIDENCE)) {
+            return Environment.FIRST_COMBINED_SEED;
+        }
         return expectedInvariants.contains(Invariant.BALANCES) || expectedInvariants.contains(Invariant.IDEMPOTENCY)
                 ? Environment.FIRST_LEDGER_SEED
                 : 1;

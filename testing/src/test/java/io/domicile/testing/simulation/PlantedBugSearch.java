@@ -22,6 +22,7 @@ final class PlantedBugSearch {
     /** These need a hundred seeds or more each once their recorded seeds are outdated. */
     static final List<PlantedBug> RARE_BUGS = List.of(
             PlantedBug.SKIPPED_RESIDENCE_NOT_LISTED,
+            PlantedBug.ERASURE_DROPS_LINKS_UNRECORDED,
             PlantedBug.FILTER_SURVIVES_GAP,
             PlantedBug.COLLECTED_RENEWAL_WITHOUT_AGE,
             PlantedBug.FILTER_WITHOUT_READ_INDEX,

@@ -123,7 +123,7 @@ class PurgeAndHoldTest {
         script.getNode(EU, 0)
                 .findShard(0)
                 .store
-                .salvageRecords(script.customer.digest(), SystemKeys.FIRST_RESULT, record -> {
+                .salvageRecords(script.customer.digest(), SystemKeys.FIRST_RESULT, SystemKeys.END, record -> {
                     if (ResultKeys.isResultKey(Slice.copyOf(record.getKey()))
                             && StoredResults.decodeResponse(record).hasTransaction()) {
                         results.add(Slice.copyOf(record.getValue()).parseMessage(StoredResult.parser()));

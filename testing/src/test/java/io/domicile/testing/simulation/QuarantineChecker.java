@@ -3,17 +3,20 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.Environment.require;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.transaction.TransactionKeys;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Requests;
+import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.TransactionId;
-import io.domicile.protocol.wire.Work;
+import io.domicile.protocol.wire.TransactionLink;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -33,7 +36,12 @@ final class QuarantineChecker {
     private final Map<Key, State> states = new HashMap<>();
     private final Set<Key> orderedDuplicateErasures = new HashSet<>();
     private final Map<Key, UnprovenCopyEvidence> evidenceByKey = new HashMap<>();
-    private final Set<Digest> transactionParticipants = new HashSet<>();
+
+    /** The nonces of the links that each customer has logged in any jurisdiction. */
+    private final Map<Digest, Set<Long>> linkNoncesByDigest = new HashMap<>();
+
+    /** The customers whose quarantine abroad a search has ordered for one of those links, until their next release or restore. */
+    private final Set<Digest> foreignFindings = new HashSet<>();
 
     /** The transactions whose deciders have answered an inquiry with {@code records_damaged}. */
     private final Set<TransactionId> undecidableTransactions = new HashSet<>();
@@ -71,7 +79,18 @@ final class QuarantineChecker {
     void observeCall(int jurisdiction, Request request) {
         if (request.hasEraseDuplicate()) {
             orderedDuplicateErasures.add(new Key(jurisdiction, Requests.getDigest(request)));
+        } else if (request.getTransactionAudit().hasPartialLink()
+                && lossCounts[jurisdiction] > 0
+                && linkNoncesByDigest
+                        .getOrDefault(Requests.getDigest(request), Set.of())
+                        .contains(request.getTransactionAudit().getPartialLink().getNonce())) {
+            foreignFindings.add(Requests.getDigest(request));
         }
+    }
+
+    /** A script marks the customer as {@code partial_transaction} without a cause. */
+    void allowOperatorMark(int jurisdiction, Digest digest) {
+        undecidableParticipants.add(new Key(jurisdiction, digest));
     }
 
     void observeUnreadableDecision(TransactionId id) {
@@ -79,9 +98,14 @@ final class QuarantineChecker {
     }
 
     void observeLoggedChange(int jurisdiction, LoggedChange change) {
-        Work work = change.change().getHeader().getWork();
-        if (work.hasIntent() || work.getOpenDecisionCount() > 0) {
-            transactionParticipants.add(change.digest());
+        for (StoredRecord mutation : change.change().getMutationsList()) {
+            if (mutation.getKey().startsWith(TransactionKeys.LINK_PREFIX)) {
+                linkNoncesByDigest
+                        .computeIfAbsent(change.digest(), _ -> new HashSet<>())
+                        .add(Slice.copyOf(mutation.getValue())
+                                .parseMessage(TransactionLink.parser())
+                                .getNonce());
+            }
         }
         getEvidence(new Key(jurisdiction, change.digest()))
                 .observeLoggedHeader(change.change().getHeader());
@@ -89,6 +113,7 @@ final class QuarantineChecker {
 
     void observeHeader(Machine machine, Digest digest, CustomerHeader header) {
         Key key = new Key(machine.jurisdiction, digest);
+        getEvidence(key).observeAppliedHeader(header);
         State state = states.getOrDefault(key, new State(CustomerHeader.getDefaultInstance(), 0));
         if (header.getSequence() <= state.header().getSequence()) {
             return;
@@ -98,6 +123,14 @@ final class QuarantineChecker {
         boolean hasSameReason = Quarantine.getReason(previous) == Quarantine.getReason(placement);
         states.put(key, new State(header, hasSameReason ? state.sinceMillis() : environment.events.getNowMillis()));
         collectEvidence(key, header);
+        if (!recoveringJurisdictions.contains(machine.jurisdiction)) {
+            getEvidence(key).observeSettledHeader(header);
+        }
+        if (lossCounts[machine.jurisdiction] == 0
+                && hasPartialTransaction(previous)
+                && !hasPartialTransaction(placement)) {
+            foreignFindings.remove(digest);
+        }
         if (undecidableTransactions.contains(header.getWork().getIntent().getTransactionId())) {
             undecidableParticipants.add(key);
         }
@@ -170,12 +203,8 @@ final class QuarantineChecker {
         return evidenceByKey.computeIfAbsent(key, _ -> new UnprovenCopyEvidence());
     }
 
-    /** A search visits each customer of whom its jurisdiction has a header, even that of an unfinished move to there. */
-    private boolean mayHaveForeignFinding(Digest digest) {
-        return transactionParticipants.contains(digest)
-                && IntStream.range(0, lossCounts.length)
-                        .anyMatch(each -> lossCounts[each] > 0
-                                && getEvidence(new Key(each, digest)).hasLocalHeader());
+    private static boolean hasPartialTransaction(Placement placement) {
+        return placement.getQuarantineReasonsList().contains(QuarantineReason.QUARANTINE_REASON_PARTIAL_TRANSACTION);
     }
 
     /** Records can be outside the history that the others know only if an earlier recovery of their own jurisdiction has discarded them. */
@@ -191,7 +220,7 @@ final class QuarantineChecker {
                                         header, Arrays.stream(lossCounts).sum() > 1);
             case QUARANTINE_REASON_PARTIAL_TRANSACTION ->
                 lossCounts[jurisdiction] > 0
-                        || mayHaveForeignFinding(key.digest())
+                        || foreignFindings.contains(key.digest())
                         || undecidableParticipants.contains(key);
             case QUARANTINE_REASON_DUPLICATE_ID -> lossCounts[jurisdiction] > 1;
             default -> reason == QuarantineReason.QUARANTINE_REASON_UNFINISHED_RESTORE;

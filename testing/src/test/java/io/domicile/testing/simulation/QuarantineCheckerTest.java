@@ -6,9 +6,11 @@ import static io.domicile.testing.simulation.FaultScript.US;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.TransactionAudit;
 import io.domicile.testing.simulation.ForgottenMoveRecoveryTest.Backup;
 import io.domicile.testing.simulation.PlantedBug.Edit;
 import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -19,7 +21,13 @@ class QuarantineCheckerTest {
             new Edit("core.recovery.RestoredCopy", "if (Quarantine.isDuplicate(resolved)", "if (true");
 
     @ParameterizedTest
-    @ValueSource(strings = {"recoverAfterFinishedReturn", "recoverAfterAnotherLoss", "recoverAfterRefusedErasure"})
+    @ValueSource(
+            strings = {
+                "recoverAfterFinishedReturn",
+                "recoverAfterAnotherLoss",
+                "recoverAfterRefusedErasure",
+                "recoverAfterDiscardedErasure"
+            })
     void rejectsUnprovenCopyWithoutCause(String scriptName, @TempDir Path workDirectory) throws Throwable {
         MutatedProduct.loadTestMethod(getClass(), scriptName, workDirectory).call();
 
@@ -47,6 +55,40 @@ class QuarantineCheckerTest {
                         script, ForgottenMoveRecoveryTest.takeBackups(script).get(jurisdiction));
             }
         });
+    }
+
+    /** The copies follow the entry's replacement by a later leader. */
+    private void recoverAfterDiscardedErasure() {
+        FaultScript.run(script -> {
+            DiscardedErasureRecoveryTest.logErasureInIsolation(script);
+            script.getNode(EU, 0).release();
+            script.waitUntilSettled();
+            script.write(EU, "key", "later");
+            ForgottenMoveRecoveryTest.recoverBackups(
+                    script, ForgottenMoveRecoveryTest.takeBackups(script).get(EU));
+        });
+    }
+
+    @Test
+    void rejectsQuarantineAbroadWithoutFinding() {
+        assertThatThrownBy(() -> TransferScript.run(transfers -> {
+                    FaultScript script = transfers.script;
+                    transfers.pay(10, "");
+                    script.waitForMove(script.startMove(EU, US), MoveState.MOVE_STATE_DONE);
+                    ForgottenMoveRecoveryTest.recoverBackups(
+                            script,
+                            ForgottenMoveRecoveryTest.takeBackups(script).get(EU));
+
+                    script.await(script.startUnrecordedCall(
+                            US,
+                            transfers
+                                    .payee
+                                    .createRequest()
+                                    .setTransactionAudit(
+                                            TransactionAudit.newBuilder().setQuarantine(true))
+                                    .build()));
+                }))
+                .hasMessageContaining("needless QUARANTINE_REASON_PARTIAL_TRANSACTION");
     }
 
     private void recoverAfterRefusedErasure() {

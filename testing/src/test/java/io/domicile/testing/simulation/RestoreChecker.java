@@ -5,7 +5,9 @@ import static io.domicile.testing.simulation.Draws.drawElement;
 import static io.domicile.testing.simulation.Environment.require;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.protocol.Limits;
+import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Operation;
 import io.domicile.protocol.wire.OperationType;
@@ -14,6 +16,7 @@ import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.RestoreRecords;
 import io.domicile.protocol.wire.Scan;
 import io.domicile.protocol.wire.StoredRecord;
+import io.domicile.protocol.wire.Transaction;
 import io.domicile.testing.simulation.InvariantViolation.Invariant;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +44,7 @@ final class RestoreChecker {
     private int startCount;
     private int runningCount;
     private boolean isServed;
+    private boolean acceptsKeys;
 
     RestoreChecker(Cluster cluster, Customer customer, List<StoredRecord> records) {
         this.cluster = cluster;
@@ -57,9 +61,9 @@ final class RestoreChecker {
         readRecords();
     }
 
-    /** Returns null once the customer is served, and no command runs. */
+    /** Returns null once the customer is served and accepts new keys, and no command runs. */
     String findObstacle() {
-        return isServed && runningCount == 0 ? null : customer + " is not restored";
+        return acceptsKeys && runningCount == 0 ? null : customer + " is not restored";
     }
 
     private void readRecords() {
@@ -74,8 +78,33 @@ final class RestoreChecker {
                     && runningCount < (startCount < CONCURRENT_START_COUNT ? MAX_COMMAND_COUNT : 1)) {
                 startCommand();
             }
-            if (!isServed) {
-                cluster.environment.events.scheduleMillis(READ_INTERVAL_MILLIS, this::readRecords);
+            cluster.environment.events.scheduleMillis(
+                    READ_INTERVAL_MILLIS, isServed ? this::sendKeyedWrite : this::readRecords);
+        });
+    }
+
+    /** Releases the customer if it refuses a new key, which it must as long as its header says that keys are lost. */
+    private void sendKeyedWrite() {
+        ByteString key = ByteString.copyFromUtf8("absent" + Markers.createContentsMarker(customer.index()));
+        Request.Builder write = customer.createRequest()
+                .setIdempotencyKey(key)
+                .setTransaction(Transaction.newBuilder()
+                        .addOperations(Operation.newBuilder()
+                                .setType(OperationType.OPERATION_TYPE_DELETE)
+                                .setKey(key)));
+        sendRequest(write, response -> {
+            if (response.hasTransaction()) {
+                CustomerHeader header = cluster.monitor.getTracker(customer).getLatestHeader(jurisdiction);
+                require(
+                        !EvidenceHorizons.refusesUnknownKeys(header.getPlacement(), header.getWatermarkMillis()),
+                        Invariant.EVIDENCE,
+                        () -> customer + " accepts a new key before its release");
+                acceptsKeys = true;
+            } else if (response.getFailure().getCode() == FailureCode.FAILURE_CODE_RECORDS_DAMAGED) {
+                cluster.environment.addCount("evidence.refused_keys", 1);
+                sendRequest(QuarantineSteps.createRelease(customer).toBuilder(), _ -> sendKeyedWrite());
+            } else {
+                cluster.environment.events.scheduleMillis(READ_INTERVAL_MILLIS, this::sendKeyedWrite);
             }
         });
     }

@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -138,19 +139,20 @@ class RestoredKeyTest {
     @Test
     @ExpectedToFail(value = "A client of release 0.4.0 stores no markers", withExceptions = KnownBugException.class)
     void refusesUndonePaymentOfPreviousRelease() {
-        repeatUndonePaymentWithoutMarker(/* hasPayerLeft= */ false);
+        repeatUndonePayment(
+                /* hasPayerLeft= */ false,
+                repeat -> KnownBugException.checkPromise(
+                        () -> assertThat(repeat.failure()).isNotNull()));
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The payer's marker and restores have left with it",
-            withExceptions = KnownBugException.class)
     void refusesUndonePaymentOfDepartedPayer() {
-        repeatUndonePaymentWithoutMarker(/* hasPayerLeft= */ true);
+        repeatUndonePayment(
+                /* hasPayerLeft= */ true, repeat -> assertThat(repeat).matches(RestoredKeyTest::isUnknown));
     }
 
-    private void repeatUndonePaymentWithoutMarker(boolean hasPayerLeft) {
-        runWithAgent(PREVIOUS_LEVEL, () -> {
+    private void repeatUndonePayment(boolean hasPayerLeft, Consumer<Outcome<TransactionResult>> checker) {
+        runWithAgent(FeatureSet.HIGHEST.level(), () -> {
             List<Request.Builder> parts = List.of(createRead(guardian), createAdd(transfers.payer, -10));
             long time = awaitRestorePoint();
             transfers.coordinator.omitsMarkers = !hasPayerLeft;
@@ -165,9 +167,7 @@ class RestoredKeyTest {
                 script.runForMillis(5_000);
             }
 
-            Outcome<TransactionResult> repeat = transfers.transact("fee-1", parts);
-
-            KnownBugException.checkPromise(() -> assertThat(repeat.failure()).isNotNull());
+            checker.accept(transfers.transact("fee-1", parts));
         });
     }
 

@@ -148,9 +148,6 @@ class SearchCoverageTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "An erasure cannot keep links that are unreadable",
-            withExceptions = KnownBugException.class)
     void findsLostPartWhoseCounterpartWasErasedAfterDamage() {
         Optional<Long> balance = findBalanceAfterLostDebit(transfers -> {
             DamageRepairTest.markDamagedEverywhere(transfers.script);
@@ -158,7 +155,7 @@ class SearchCoverageTest {
                     RegionRecoveryTest.startErasure(transfers.script, EU), MoveState.MOVE_STATE_ERASING);
         });
 
-        KnownBugException.checkPromise(() -> assertThat(balance).isIn(Optional.empty(), Optional.of(85L)));
+        assertThat(balance).isIn(Optional.empty(), Optional.of(85L));
     }
 
     @Test
@@ -180,6 +177,12 @@ class SearchCoverageTest {
 
             script.recoverJurisdiction(EU, restoreSnapshots(script, EU, copies, true));
 
+            assertThat(script.cluster
+                            .getRecoveryOperator(EU)
+                            .searchResults
+                            .getLast()
+                            .uncheckedCustomers())
+                    .containsExactly(transfers.payee.digest());
             Optional<Long> balance = transfers.findBalance(EU, transfers.payer);
             KnownBugException.checkPromise(() -> assertThat(balance).isIn(Optional.empty(), Optional.of(90L)));
         });
@@ -265,12 +268,9 @@ class SearchCoverageTest {
             value = "A restore by release 0.4.0 removes links without a trace",
             withExceptions = KnownBugException.class)
     void reportsNoCompleteTransactionAfterRestoreByPreviousRelease(@TempDir Path workDirectory) throws Throwable {
-        PlantedBug.Edit edit = new PlantedBug.Edit(
-                "core.request.RestoreCommand",
-                "LinkReader.createHorizon(change.getHeader().getCommitTime(),",
-                "LinkReader.createHorizon(0,");
+        PlantedBug.Edit edit = new PlantedBug.Edit("core.transaction.LinkReader", ".setDecisionTime(time)", "");
         PlantedBug.Edit linkEdit =
-                new PlantedBug.Edit("core.transaction.SalvagedLinks", "return salvaged.links;", "return List.of();");
+                new PlantedBug.Edit("core.transaction.SalvagedTransactions", "change.addMutations(record);", "");
 
         MutatedProduct.loadTestMethod(getClass(), "searchAfterRestore", workDirectory, edit, linkEdit)
                 .call();

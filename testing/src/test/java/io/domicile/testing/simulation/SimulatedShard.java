@@ -12,6 +12,7 @@ import io.domicile.core.host.Network.BorderLane;
 import io.domicile.core.host.Network.Lane;
 import io.domicile.core.host.Responder;
 import io.domicile.core.host.ShardIdentity;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.Topology;
@@ -108,7 +109,19 @@ final class SimulatedShard implements Network {
                     monitor.observeHeader(machine, shardName, digest, header);
                     ClosedTimeChecker.checkHeader(environment, this, digest, header);
                 },
-                change -> monitor.observeAppliedChange(machine, change),
+                change -> {
+                    monitor.observeAppliedChange(machine, change);
+                    if (cluster.scenario
+                                    .topology()
+                                    .jurisdictions()
+                                    .getFirst()
+                                    .features()
+                                    .active()
+                                    .level()
+                            >= FeatureSet.RELEASE_0_6_LEVEL) {
+                        monitor.evidence.observeChange(machine.jurisdiction, change);
+                    }
+                },
                 () -> monitor.allowsSequenceGaps(machine.jurisdiction),
                 extraTrials,
                 damageOnRead);

@@ -241,20 +241,6 @@ class TransactionKeyTest {
     }
 
     @Test
-    void gatewayOmitsHintIfCustomersHaveLeftForDifferentJurisdictions() {
-        TransferScript.run(transfers -> {
-            transfers.coordinator.isGateway = true;
-            moveAbroad(transfers, transfers.payer);
-            moveCustomer(transfers, transfers.payee, FaultScript.BR);
-
-            assertThat(List.of(transfers.pay(10, ""), transfers.pay(10, "pay-1")))
-                    .map(Outcome::failure)
-                    .allMatch(failure -> failure.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION
-                            && failure.getHintJurisdiction().isEmpty());
-        });
-    }
-
-    @Test
     void gatewayGivesHintIfCustomersHaveReachedOneJurisdictionByDifferentRoutes() {
         TransferScript.run(transfers -> {
             transfers.coordinator.isGateway = true;
@@ -341,10 +327,7 @@ class TransactionKeyTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "No resident has the marker, and the hints differ",
-            withExceptions = KnownBugException.class)
-    void gatewayReplaysPaymentAfterPartiesHaveLeftForDifferentJurisdictions() {
+    void gatewayReportsUnknownOutcomeAfterPartiesHaveLeftForDifferentJurisdictions() {
         TransferScript.run(transfers -> {
             transfers.coordinator.isGateway = true;
             assertThat(transfers.pay(10, "pay-1").failure()).isNull();
@@ -353,8 +336,14 @@ class TransactionKeyTest {
 
             Failure failure = transfers.pay(10, "pay-1").failure();
 
-            KnownBugException.throwIf(
-                    failure != null && failure.getHintJurisdiction().isEmpty(), "the repeat fails with " + failure);
+            // A hint would send the payee's part to a jurisdiction in which the payee does not reside.
+            assertThat(failure.getCode()).isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
+            assertThat(failure.getHintJurisdiction()).isEmpty();
+            Failure withoutKey = transfers.pay(10, "").failure();
+            TransactionSearchTest.skipTime(transfers.script, Duration.ofHours(30));
+            assertThat(List.of(withoutKey, transfers.pay(10, "pay-2").failure()))
+                    .allMatch(each -> each.getCode() == FailureCode.FAILURE_CODE_WRONG_JURISDICTION
+                            && each.getHintJurisdiction().isEmpty());
         });
     }
 

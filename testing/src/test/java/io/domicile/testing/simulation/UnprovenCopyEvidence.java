@@ -6,6 +6,7 @@ import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.MoveState;
+import io.domicile.protocol.wire.QuarantineReason;
 import io.domicile.protocol.wire.Residence;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -36,10 +37,42 @@ final class UnprovenCopyEvidence {
     private int lastArrivalAttempt;
     private int lastPurgeAttempt;
     private boolean wasDuplicate;
-    private boolean hasLoggedErasure;
+
+    /** The header of each erasure that a disk has logged. */
+    private final Set<CustomerHeader> loggedErasures = new HashSet<>();
+
+    /** A recovery has quarantined the customer in place of one of those. */
+    private boolean hasDeferredErasure;
+
+    /** No release or restore has ended that quarantine since the last loss. */
+    private boolean mayKeepErasureMark;
 
     void observeLoggedHeader(CustomerHeader header) {
-        hasLoggedErasure |= header.getPlacement().getErased();
+        if (header.getPlacement().getErased()) {
+            loggedErasures.add(header);
+        }
+    }
+
+    /** The change that supersedes a deferred erasure precedes the reconciliation, which raises the version. */
+    void observeAppliedHeader(CustomerHeader header) {
+        if (hasMark(header)
+                && loggedErasures.stream()
+                        .anyMatch(erasure -> erasure.getSequence() <= header.getSequence()
+                                && erasure.getVersion() >= header.getVersion())) {
+            hasDeferredErasure = true;
+            mayKeepErasureMark = true;
+        }
+    }
+
+    /** {@code header} is the newest of a jurisdiction that is not recovering. */
+    void observeSettledHeader(CustomerHeader header) {
+        mayKeepErasureMark &= hasMark(header);
+    }
+
+    private static boolean hasMark(CustomerHeader header) {
+        return header.getPlacement()
+                .getQuarantineReasonsList()
+                .contains(QuarantineReason.QUARANTINE_REASON_UNPROVEN_COPY);
     }
 
     void observeLocalHeader(CustomerHeader header) {
@@ -49,10 +82,6 @@ final class UnprovenCopyEvidence {
         }
         wasDuplicate |= Quarantine.isDuplicate(header.getPlacement());
         firstHeaders.putIfAbsent(Moves.getArrivalGeneration(header), header);
-    }
-
-    boolean hasLocalHeader() {
-        return !firstHeaders.isEmpty();
     }
 
     void observeForeignHeader(CustomerHeader header) {
@@ -94,12 +123,13 @@ final class UnprovenCopyEvidence {
 
     /** The jurisdiction has lost state, and its recovery has not ended. */
     void observeLoss() {
+        mayKeepErasureMark = hasDeferredErasure;
         lastBackedUpAttempt = backedUpAttempts.stream().reduce(lastBackedUpAttempt, Math::max);
     }
 
     /** After one loss, the intact jurisdictions prove that the records of an earlier stay are those of the same customer. */
     boolean justifiesQuarantine(CustomerHeader header, boolean followsSeveralLosses) {
-        return hasLoggedErasure
+        return mayKeepErasureMark
                 || mayPrecedeForeignTransaction(header)
                 || rewrittenAttempts.contains(header.getGeneration())
                 || header.getGeneration() < Math.max(lastPurgeAttempt, lastBackedUpAttempt)

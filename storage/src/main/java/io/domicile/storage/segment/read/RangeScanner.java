@@ -136,8 +136,8 @@ final class RangeScanner {
     }
 
     /** Implements {@code RecordStore.salvageRecords}, and returns false if it has skipped unreadable data. */
-    boolean salvageRecords(Customer customer, byte[] fromKey, Predicate<EncodedRecord> visitor) {
-        MergingCursor cursor = MergingCursor.createSalvaging(extentReader, fromKey);
+    boolean salvageRecords(Customer customer, byte[] fromKey, byte[] endKey, Predicate<EncodedRecord> visitor) {
+        MergingCursor cursor = MergingCursor.createSalvaging(extentReader, fromKey, endKey);
         buffer.prepareScan(customer);
         customer.addSourcesTo(cursor);
         EncodedRecord record = cursor.readNext();

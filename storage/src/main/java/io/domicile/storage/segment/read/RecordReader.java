@@ -244,11 +244,15 @@ public final class RecordReader implements AutoCloseable {
         return slice[0];
     }
 
-    public boolean salvageRecords(Digest digest, ByteString fromKey, Predicate<StoredRecord> visitor) {
+    public boolean salvageRecords(
+            Digest digest, ByteString fromKey, ByteString endKey, Predicate<StoredRecord> visitor) {
         return runSalvage(
                 digest,
                 customer -> scanner.salvageRecords(
-                        customer, fromKey.toByteArray(), record -> visitor.test(record.decode())));
+                        customer,
+                        fromKey.toByteArray(),
+                        endKey.toByteArray(),
+                        record -> visitor.test(record.decode())));
     }
 
     public ScannedSlice salvageSlice(

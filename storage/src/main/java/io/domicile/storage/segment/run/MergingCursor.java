@@ -44,9 +44,9 @@ public final class MergingCursor implements RecordCursor {
         this.reverse = reverse;
     }
 
-    /** Returns a descending cursor that skips unreadable data. Its records below {@code minKey} have no meaning. */
-    public static MergingCursor createSalvaging(ExtentReader reader, byte[] minKey) {
-        MergingCursor cursor = new MergingCursor(reader, null, true);
+    /** Returns a cursor that descends from below {@code endKey}, and skips unreadable data. Its records below {@code minKey} have no meaning. */
+    public static MergingCursor createSalvaging(ExtentReader reader, byte[] minKey, byte[] endKey) {
+        MergingCursor cursor = new MergingCursor(reader, endKey, true);
         cursor.minSalvagedKey = minKey;
         return cursor;
     }
@@ -84,8 +84,9 @@ public final class MergingCursor implements RecordCursor {
     }
 
     private RecordCursor openRun(long[] extents, int runStart, int runEnd) {
-        if (minSalvagedKey != null) {
-            return new SalvageCursor(reader, extents, runStart, runEnd, minSalvagedKey, () -> hasSkippedData = true);
+        if (minSalvagedKey != null && startKey != null) {
+            return new SalvageCursor(
+                    reader, extents, runStart, runEnd, minSalvagedKey, startKey, () -> hasSkippedData = true);
         } else if (onLoss != null && startKey != null) {
             return new BlockSkippingCursor(reader, extents, runStart, runEnd, startKey, onLoss);
         }

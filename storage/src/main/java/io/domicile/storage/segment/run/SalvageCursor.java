@@ -7,12 +7,13 @@ import io.domicile.storage.segment.format.Extent;
 import io.domicile.storage.segment.format.RecordCursor;
 import org.jspecify.annotations.Nullable;
 
-/** Descends from the end of one run to the block of a minimum key, and skips the blocks and extents that are not intact. */
+/** Descends in one run from below an end key to the block of a minimum key, and skips the blocks and extents that are not intact. */
 final class SalvageCursor implements RecordCursor {
     private final ExtentReader reader;
     private final long[] extents;
     private final int runStart;
     private final byte[] minKey;
+    private final byte[] endKey;
     private final Runnable onSkip;
     private int extentIndex;
     private @Nullable Extent extent;
@@ -21,12 +22,20 @@ final class SalvageCursor implements RecordCursor {
     private int recordIndex;
     private boolean hasReachedMinKey;
 
-    /** {@code onSkip} runs when the cursor skips data that may hold {@code minKey} or a greater key. */
-    SalvageCursor(ExtentReader reader, long[] extents, int runStart, int runEnd, byte[] minKey, Runnable onSkip) {
+    /** {@code onSkip} runs when the cursor skips data that may hold a key from {@code minKey} to below {@code endKey}. */
+    SalvageCursor(
+            ExtentReader reader,
+            long[] extents,
+            int runStart,
+            int runEnd,
+            byte[] minKey,
+            byte[] endKey,
+            Runnable onSkip) {
         this.reader = reader;
         this.extents = extents;
         this.runStart = runStart;
         this.minKey = minKey;
+        this.endKey = endKey;
         this.onSkip = onSkip;
         extentIndex = runEnd;
     }
@@ -56,9 +65,15 @@ final class SalvageCursor implements RecordCursor {
 
     private void openPreviousBlock(Extent current) {
         hasReachedMinKey = !current.startsAfter(--blockIndex, minKey);
+        if (current.compareFirstKey(blockIndex, endKey) >= 0) {
+            return;
+        }
         try {
             block = reader.readBlock(extents[extentIndex], current, blockIndex);
             recordIndex = block.getRecordCount();
+            while (recordIndex > 0 && block.getRecord(recordIndex - 1).compareKey(endKey) >= 0) {
+                recordIndex--;
+            }
         } catch (CorruptDataException _) {
             if (current.compareFirstKey(blockIndex, minKey) >= 0 || !reader.hasOneRecord(current, blockIndex)) {
                 onSkip.run();
