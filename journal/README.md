@@ -37,6 +37,7 @@ Each page records one design decision: the problem, the options with their numbe
 
 - [Erasure and moves under load](erasure.md)
 - [Purges without checkpoints](purge-without-checkpoint.md)
+- [Erasures beside bulk work](range-erasure.md)
 - [Flow control of moves, rebuilds and re-homes](move-flow-control.md)
 - [Receipts on volumes that do not overwrite](volume-check.md)
 - [Client retries and residence checks](client-retries-and-residence.md)
@@ -116,6 +117,7 @@ Each page records one design decision: the problem, the options with their numbe
 
 - [Scaling to many machines](scaling.md)
 - [The catalog and the balancer](membership.md)
+- [A balancer that does no harm](balancer-harm.md)
 - [Bounded steps of the loop](bounded-steps.md)
 - [Idle groups](idle-groups.md)
 - [Scale workloads](scale-workloads.md)

@@ -165,6 +165,9 @@ final class Eraser {
             awaitingDecision.add(job);
         }
         job.requester = requester;
+        // Otherwise a job that waits for its decision is dropped just after the repeat, and the next one comes seconds
+        // later.
+        job.copyRequestCount = 0;
         sendReply(job);
     }
 

@@ -67,6 +67,10 @@ public final class ReplicaLifecycle {
     private final Set<Integer> droppingPartitions = new HashSet<>();
 
     private final Set<Integer> erasingPartitions = new HashSet<>();
+
+    /** The closed partitions that the store has removed. Each leader requests a release, and each removal visits all customers. */
+    private final Set<Integer> removedPartitions = new HashSet<>();
+
     private final Set<Release> pendingReleases = new HashSet<>();
 
     /** What waits for each partition's purge without a checkpoint. That would also erase the log entries of a new replica. */
@@ -387,6 +391,7 @@ public final class ReplicaLifecycle {
         Topology topology = localShard.getTopology();
         partition.getDueWork().loadWork(customers, topology.getFirstDigest(index), topology.getLastDigest(index));
         partitions.add(partition);
+        removedPartitions.remove(index);
         return partition;
     }
 
@@ -419,6 +424,9 @@ public final class ReplicaLifecycle {
     }
 
     private void removeData(int index) {
+        if (!removedPartitions.add(index)) {
+            return;
+        }
         Topology topology = localShard.getTopology();
         customers.removeRange(topology.getFirstDigest(index), topology.getLastDigest(index));
     }
