@@ -11,7 +11,7 @@
 | Read all customers again until two rounds are equal | Found no cut at 81 transfers/s among 100 customers. |
 | Refuse without a backup or a feed | Also refuses idle customers, as in every migration. Not built. |
 | Check the versions after the export | A pipe has passed half a transfer on by then. Not built. |
-| Roll each customer forward with the feed | The whole output must be stored first, the export must end within the retention, and role `app` cannot read the feed. Not built. |
+| Roll each customer forward with the feed | The whole output must be stored first, the export must end within the retention, and its events lack the idempotency keys of their writes. Not built. |
 | Read everything from the backup | `backup export` does. It needs an agent and role `admin`, even if nothing changes. |
 | Note the versions first, and read only the changed customers from the backup | Built. |
 
@@ -23,5 +23,5 @@ Between the passes, the command waits until the backup's restore point covers ev
 
 ## Cost
 
-One more read per named customer, or one more listing. With an agent, the command waits for a restore point. Changed customers are read from the backup one at a time.
+One more read per named customer, or one more listing: [about 10% of the time](import-receipts.md#measurements), in noisy runs. With an agent, the command waits for a restore point.
 Without a backup, any write rejects its customer, also one that belongs to no transaction across customers. The versions are not in the checkpoint, so a resumed export is no cut.

@@ -29,3 +29,20 @@ None of the rejected ones was built.
 ## Limits
 
 Receipts are not in backups or exports. After a seed, a `customer restore` or 30 days, or with an edited input, a repeat still replaces no value, but creates deleted records again.
+
+## Measurements
+
+Three local nodes with emulated delays and the command shared ten cores of a busy machine. Release 0.5.0 and this version each had a cluster, and ran alternately, with new customers
+in each of three rounds. Values have 128 bytes. Times are in seconds, and include about 2.4 s for starting the command. The first round also warmed the nodes up.
+
+| Command | Customers | 0.5.0 | This version |
+|---|---|---|---|
+| `import` | 3 of 3 records | 3.3, 2.6, 2.7 | 2.9, 2.6, 2.6 |
+| `import` | 15,000 of 33 | 11.1, 9.6, 8.7 | 12.9, 7.6, 7.3 |
+| `import` | 40,000 of one | 8.9, 7.2, 5.3 | 8.4, 6.5, 6.7 |
+| A repeated `import` | 15,000 of 33 | 17.6, 10.1, 10.4 | 14.1, 6.6, 6.5 |
+| `export`, without a backup agent | 3 of 3 | 2.6, 2.5, 3.0 | 2.8, 2.4, 2.5 |
+| `export` | 15,000 of 33 | 6.3, 4.9, 5.4 | 7.7, 6.0, 5.3 |
+| `export` | 40,000 of one | 7.5, 6.1, 6.3 | 7.4, 7.5, 6.5 |
+
+The cost of the receipts is within the noise. A repeat no longer reads or writes the records. With a heap of 128 MiB, the command imported 80,000 scattered lines, 300 values of 400 kB, and 24 of 4 MB.

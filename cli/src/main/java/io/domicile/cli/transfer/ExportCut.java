@@ -13,15 +13,13 @@ import io.domicile.protocol.Topology;
 import io.domicile.protocol.wire.BackupReport;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.io.IOException;
-import java.io.OutputStream;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,14 +37,18 @@ final class ExportCut implements AutoCloseable {
     /** The map has up to 43 bytes per customer, and half as many more while it grows. It may take half of the heap. */
     private static final int HEAP_BYTES_PER_CUSTOMER = 128;
 
+    /** Each read takes a connection of the agent. */
+    private static final int MAX_BACKUP_READS = 16;
+
+    private final Semaphore readPermits = new Semaphore(MAX_BACKUP_READS);
     private final Console console;
     private final Supplier<Router> adminConnector;
     private final Long2LongMap versionsByDigest = new Long2LongOpenHashMap();
     private final Set<String> jurisdictions = new HashSet<>();
-    private final Map<String, BackupReader> readersByJurisdiction = new HashMap<>();
+    private final Map<String, BackupReader> readersByJurisdiction = new ConcurrentHashMap<>();
 
     /** Why a jurisdiction with a backup agent has no reader. */
-    private final Map<String, String> obstaclesByJurisdiction = new HashMap<>();
+    private final Map<String, String> obstaclesByJurisdiction = new ConcurrentHashMap<>();
 
     private @Nullable Router adminRouter;
 
@@ -116,17 +118,20 @@ final class ExportCut implements AutoCloseable {
         return adminRouter;
     }
 
+    private synchronized boolean hasCustomer(long digestLow) {
+        return versionsByDigest.containsKey(digestLow);
+    }
+
     synchronized boolean hasVersion(long digestLow, long version) {
         return versionsByDigest.getOrDefault(digestLow, -1) == version;
     }
 
     /**
-     * Writes a customer who has changed since the first pass. It writes nothing if it fails.
+     * Starts to read a customer who has changed since the first pass.
      *
      * @throws DomicileException {@code customer_not_found} if the customer did not reside in {@code jurisdiction} at the cut
      */
-    synchronized CustomerWriter writeFromBackup(
-            String jurisdiction, String customerId, Path spillDirectory, OutputStream output) throws IOException {
+    BackupReader.State readBackup(String jurisdiction, String customerId) {
         BackupReader reader = readersByJurisdiction.get(jurisdiction);
         if (reader == null) {
             String obstacle = obstaclesByJurisdiction.get(jurisdiction);
@@ -140,17 +145,18 @@ final class ExportCut implements AutoCloseable {
                                     ALTERNATIVE));
         }
         DomicileClient client = getAdminRouter().getClient(jurisdiction);
+        readPermits.acquireUninterruptibly();
         try {
-            return BackupExporter.writeCustomer(
-                    client, customerId, BackupExporter.readState(reader, client, customerId), spillDirectory, output);
+            return BackupExporter.readState(reader, client, customerId);
         } catch (CommandException e) {
             boolean isNew = e.getCode().equals(ErrorCode.INVALID_ARGUMENT.getCodeName())
-                    && !versionsByDigest.containsKey(
-                            client.computeDigest(customerId).low());
+                    && !hasCustomer(client.computeDigest(customerId).low());
             throw isNew
                     ? new DomicileException(
                             ErrorCode.CUSTOMER_NOT_FOUND, "the customer was created or has arrived during the export")
                     : e;
+        } finally {
+            readPermits.release();
         }
     }
 

@@ -85,7 +85,7 @@ final class Exporter {
 
     private record UnfinishedExport(String customerId, String jurisdiction, ExportPage page) implements FirstPage {}
 
-    /** A customer whose version on the nodes is not that of the cut. */
+    /** A large customer whose version on the nodes is not that of the cut. */
     private record ChangedCustomer(String customerId, String jurisdiction) implements FirstPage {}
 
     private record PendingCustomer(InputCustomer input, CompletableFuture<FirstPage> firstPage) {}
@@ -222,7 +222,7 @@ final class Exporter {
 
     private FirstPage convertFirstPage(UnfinishedExport export) {
         if (!isAtCut(export, export.page().getVersion())) {
-            return new ChangedCustomer(export.customerId(), export.jurisdiction());
+            return prefetchFromBackup(export.customerId(), export.jurisdiction());
         }
         return export.page().getCursor().isEmpty() ? encodeCustomer(export) : export;
     }
@@ -292,9 +292,26 @@ final class Exporter {
     }
 
     private void writeFromBackup(String customerId, String jurisdiction) throws IOException {
+        BackupReader.State state = Objects.requireNonNull(cut).readBackup(jurisdiction, customerId);
         CustomerWriter writer =
-                Objects.requireNonNull(cut).writeFromBackup(jurisdiction, customerId, spillDirectory, output);
+                BackupExporter.writeCustomer(router.getClient(jurisdiction), customerId, state, spillDirectory, output);
         countOutput(writer.getRecordCount(), writer.getByteCount());
+    }
+
+    /** Under load many customers have changed, so the small ones are read concurrently. */
+    private FirstPage prefetchFromBackup(String customerId, String jurisdiction) {
+        BackupReader.State state = Objects.requireNonNull(cut).readBackup(jurisdiction, customerId);
+        if (!state.summary().getLast() || state.summary().getSerializedSize() > PREFETCH_OPTIONS.maxReadBytes()) {
+            return new ChangedCustomer(customerId, jurisdiction);
+        }
+        ByteString.Output lines = ByteString.newOutput();
+        try {
+            CustomerWriter writer = BackupExporter.writeCustomer(
+                    router.getClient(jurisdiction), customerId, state, spillDirectory, lines);
+            return new EncodedCustomer(lines.toByteString(), writer.getRecordCount());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private CustomerWriter createWriter(UnfinishedExport export, OutputStream target) {
