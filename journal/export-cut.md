@@ -25,3 +25,12 @@ Between the passes, the command waits until the backup's restore point covers ev
 
 One more read per named customer, or one more listing: [about 10% of the time](import-receipts.md#measurements), in noisy runs. With an agent, the command waits for a restore point.
 Without a backup, any write rejects its customer, also one that belongs to no transaction across customers. The versions are not in the checkpoint, so a resumed export is no cut.
+
+## Measurements
+
+Three local nodes, an agent and the commands shared ten cores. `export --all` wrote 20,000 customers of five records. The load was a loop of `import --overwrite` of all of them. Each figure is one run.
+
+| Load | `--separate-states`, s | One state, s |
+|---|---|---|
+| None | 4.6 | 4.9 |
+| The loop | 2.9 | 8.6, 9.2 |

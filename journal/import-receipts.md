@@ -24,11 +24,13 @@ None of the rejected ones was built.
 - So batches must be equal in every run, and the size of a window cannot follow the heap. The number of windows in flight does.
 - A run may replace the versions that it has written, or found in receipts, so the last line for a key still wins. It keeps them in memory; an evicted one causes a rejected line, never a wrong value.
 - A receipt says whether its batch omitted a rejected line. Otherwise the repeat of a run that died before its report would exit with 0.
+- A batch that changes no record gets a receipt too, and a receipt whose write a restore has undone counts as absent. The first version lacked both; a model that tested it got a deleted
+  record back, and an import that reported success without writing.
 - Below level 3, a missing record proves nothing. So the run creates records only in customers whose version was 0 when it first met them.
 
 ## Limits
 
-Receipts are not in backups or exports. After a seed, a `customer restore` or 30 days, or with an edited input, a repeat still replaces no value, but creates deleted records again.
+Receipts are not in backups or exports. After a seed or 30 days, or with an edited input, a repeat still replaces no value, but creates deleted records again.
 
 ## Measurements
 

@@ -84,7 +84,7 @@ final class RequestEncoder {
         throwIfFailed(RequestValidator.validateTransactionSize(operations.size(), 0));
         int byteCount = 0;
         int contentBytes = 0;
-        boolean isWrite = false;
+        boolean isWrite = importFields != null && importFields.hasImportBatch();
         for (int index = 0; index < operations.size(); index++) {
             Operation operation = operations.get(index);
             Failure failure = operation.findFailure();

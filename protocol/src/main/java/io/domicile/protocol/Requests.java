@@ -37,7 +37,7 @@ public final class Requests {
     /** Returns whether the request changes state and therefore needs a request id. */
     public static boolean isWrite(Request request) {
         return switch (request.getCommandCase()) {
-            case TRANSACTION -> request.hasPart() || hasMutation(request.getTransaction());
+            case TRANSACTION -> request.hasPart() || request.hasImportBatch() || hasMutation(request.getTransaction());
             case CREATE_CUSTOMER,
                     REHOME,
                     START_MOVE,

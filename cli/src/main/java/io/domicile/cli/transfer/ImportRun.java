@@ -1,6 +1,7 @@
 package io.domicile.cli.transfer;
 
 import io.domicile.cli.transfer.ConditionalPuts.Outcome;
+import io.domicile.client.Condition;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Operation;
@@ -92,12 +93,18 @@ public final class ImportRun {
             DomicileClient client, String customerId, long batchId, List<Put> puts, boolean mayCreateRecords) {
         BatchAccess access = new BatchAccess(client, customerId, batchId);
         try {
-            return ConditionalPuts.writeRecords(
+            Outcome outcome = ConditionalPuts.writeRecords(
                     access,
                     puts,
                     version -> version == 0
                             ? mayCreateRecords
                             : isOverwriting() || writtenVersions.containsVersion(access.digest, version));
+            if (outcome.unchangedCount() + outcome.conflictsByKey().size() == puts.size() && storesReceipts(client)) {
+                // A transaction needs an operation, and this one always succeeds.
+                Operation check = Operation.check("import/" + Long.toHexString(runId), Condition.IF_ABSENT);
+                access.writeRecords(List.of(check), !outcome.conflictsByKey().isEmpty());
+            }
+            return outcome;
         } catch (DomicileException e) {
             Failure failure = OperatorCalls.getFailure(e);
             if (!failure.hasImportReceipt()) {

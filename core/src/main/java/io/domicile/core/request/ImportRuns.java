@@ -3,6 +3,7 @@ package io.domicile.core.request;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.RecordReader;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.UndoneWrites;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -80,13 +81,15 @@ final class ImportRuns {
         if (batch == null || !reader.readRecord(Slice.copyOf(createReceiptKey(batch)), record)) {
             return null;
         }
-        ImportBatch storedBatch = record.getValue().parseMessage(ImportBatch.parser());
-        return batch.getOverwriteId() != 0 && batch.getOverwriteId() != storedBatch.getOverwriteId()
-                ? null
-                : ImportReceipt.newBuilder()
-                        .setBatch(storedBatch)
-                        .setVersion(record.getVersion())
-                        .build();
+        ImportReceipt receipt = ImportReceipt.newBuilder()
+                .setBatch(record.getValue().parseMessage(ImportBatch.parser()))
+                .setVersion(record.getVersion())
+                .build();
+        boolean isUndone = reader.readRecord(Slice.copyOf(SystemKeys.RESTORES), record)
+                && UndoneWrites.isResultUndone(record.getValue(), receipt.getVersion());
+        boolean isReplaced = batch.getOverwriteId() != 0
+                && batch.getOverwriteId() != receipt.getBatch().getOverwriteId();
+        return isUndone || isReplaced ? null : receipt;
     }
 
     private static ByteString createReceiptKey(ImportBatch batch) {

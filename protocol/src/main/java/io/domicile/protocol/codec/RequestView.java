@@ -321,7 +321,7 @@ public final class RequestView {
 
     /** See {@link Requests#isWrite}. */
     public boolean isWrite() {
-        return isWrite || (part != null && hasTransaction());
+        return isWrite || ((part != null || importBatch != null) && hasTransaction());
     }
 
     /** Returns whether an operation of the transaction changes a record. */

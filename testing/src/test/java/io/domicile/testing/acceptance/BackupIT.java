@@ -386,6 +386,21 @@ class BackupIT {
         return records;
     }
 
+    @Test
+    void importWritesLinesThatRestoreHasUndone() throws IOException {
+        CLUSTER.runCommand("customer", "create", "eu:reimported").requireSuccess();
+        String time = createRestorePoint();
+        Path file = Files.writeString(
+                directory.resolve("input.jsonl"),
+                "{\"customer\": \"eu:reimported\", \"key\": \"name\", \"value\": \"Ada\"}");
+        CLUSTER.runCommand("import", file.toString()).requireSuccess();
+        runRestore(time, "eu:reimported").requireSuccess();
+
+        CLUSTER.runCommand("import", file.toString()).requireSuccess();
+
+        assertThat(CLUSTER.runCommand("get", "eu:reimported", "name").stdout()).startsWith("Ada");
+    }
+
     private static String createRestorePoint() throws IOException {
         return CLUSTER.runForJson("backup", "create", "--region=eu-2")
                 .required("restore_point")

@@ -260,6 +260,22 @@ class ImportExportIT {
         assertThat(runImport(lines.subList(2, 3)).requireSuccess().stderr()).contains("1 records were not written");
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"imported", "different"})
+    void repeatCreatesNoRecordThatFirstRunHasLeftAsItWas(String storedValue) throws IOException {
+        String customerId = "us:left-" + storedValue;
+        Curl curl = new Curl(CLUSTER, "us-1", "app");
+        curl.createCustomer(customerId);
+        curl.putRecord(customerId, "key", storedValue);
+        List<String> lines = List.of(formatLine(customerId, "us-1", "key", "imported"));
+        int firstExitCode = runImport(lines).exitCode();
+        curl.sendRequest("DELETE", customerId + "/records/key").requireStatus(204);
+
+        assertThat(runImport(lines).exitCode()).isEqualTo(firstExitCode);
+
+        curl.sendRequest("GET", customerId + "/records/key").requireStatus(404);
+    }
+
     @Test
     void resumedOverwriteSkipsLinesThatItsCheckpointLacks() throws IOException {
         List<String> lines = List.of(formatLine("us:resumed", "us-1", "key", "imported"));
