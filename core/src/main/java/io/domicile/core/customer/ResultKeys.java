@@ -9,11 +9,15 @@ import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.protocol.wire.StoredResult;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Builds the {@link SystemKeys} of stored results in a reusable buffer. A key is valid until the next call. */
 public final class ResultKeys {
     private static final int PREFIX_BYTES = 2;
+    private static final Set<SystemRecordKind> RESULT_KINDS =
+            EnumSet.of(SystemRecordKind.KEYED_RESULT, SystemRecordKind.REQUEST_ID_RESULT, SystemRecordKind.SLOT_RESULT);
 
     /** A marker is an idempotency key that no caller can guess. It sorts first, so a descending salvage reaches it last. */
     private static final ByteString MARKER_PREFIX = SystemKeys.FIRST_RESULT.concat(ByteString.copyFrom(new byte[4]));
@@ -25,7 +29,7 @@ public final class ResultKeys {
     private int usedBytes;
 
     public static boolean isResultKey(Slice key) {
-        return SystemKeys.isSystemKey(key) && key.getLength() > 1 && "irs".indexOf(key.getByte(1)) >= 0;
+        return SystemRecordKind.matchesKey(key, RESULT_KINDS::contains);
     }
 
     /** Returns whether {@code record} is the result of a caller's idempotency key. */
@@ -65,14 +69,16 @@ public final class ResultKeys {
         } else {
             buffer.putLong(id.getCreatedAtMillis()).putLong(id.getClientId()).putLong(id.getCounter());
         }
-        return finishKey(id.getSlot() != 0 ? 's' : 'r', buffer.position());
+        return finishKey(
+                id.getSlot() != 0 ? SystemRecordKind.SLOT_RESULT : SystemRecordKind.REQUEST_ID_RESULT,
+                buffer.position());
     }
 
     /** The keys of commands that role {@code operator} may send have a namespace of their own, because that role sees no contents. */
     public Slice encodeIdempotencyKey(Slice idempotencyKey, boolean isForOperators) {
         int offset = beginIdempotencyKey(isForOperators);
         idempotencyKey.copyTo(bytes, offset);
-        return finishKey('i', offset + idempotencyKey.getLength());
+        return finishKey(SystemRecordKind.KEYED_RESULT, offset + idempotencyKey.getLength());
     }
 
     /** Returns null if {@code idempotencyKey} has only one spelling. */
@@ -81,7 +87,7 @@ public final class ResultKeys {
         usedBytes = Math.max(usedBytes, offset + IdempotencyKeys.computeMaxSpellingBytes(idempotencyKey.getLength()));
         int spellingBytes = IdempotencyKeys.writeOtherSpelling(
                 idempotencyKey.getArray(), idempotencyKey.getOffset(), idempotencyKey.getEndOffset(), bytes, offset);
-        return spellingBytes < 0 ? null : finishKey('i', offset + spellingBytes);
+        return spellingBytes < 0 ? null : finishKey(SystemRecordKind.KEYED_RESULT, offset + spellingBytes);
     }
 
     /** Zeroes the buffer. */
@@ -96,9 +102,9 @@ public final class ResultKeys {
         return PREFIX_BYTES + (isForOperators ? 1 : 0);
     }
 
-    private Slice finishKey(char kind, int keyBytes) {
+    private Slice finishKey(SystemRecordKind kind, int keyBytes) {
         bytes[0] = SystemKeys.PREFIX;
-        bytes[1] = (byte) kind;
+        bytes[1] = kind.getCode();
         usedBytes = Math.max(usedBytes, keyBytes);
         return key.wrap(bytes, 0, keyBytes);
     }

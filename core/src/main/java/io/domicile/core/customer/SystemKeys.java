@@ -8,11 +8,11 @@ import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The keys of a customer's own bookkeeping. They start with 0xFF, so they sort after every UTF-8 key. Key {@code 0xFF 'p'}
- * is reserved: stored data may have such a record, which nothing reads.
+ * The keys of a customer's own bookkeeping. They start with 0xFF, so they sort after every UTF-8 key. Each has a
+ * {@link SystemRecordKind}.
  */
 public final class SystemKeys {
-    static final byte PREFIX = (byte) 0xFF;
+    static final byte PREFIX = RecordStore.SYSTEM_KEY_PREFIX;
 
     /** The lowest system key. */
     public static final ByteString FIRST = ByteString.copyFrom(new byte[] {PREFIX});
@@ -20,56 +20,48 @@ public final class SystemKeys {
     /** Greater than every key. */
     public static final ByteString END = ByteString.copyFrom(new byte[] {PREFIX, PREFIX});
 
-    public static final ByteString CUSTOMER_ID = ByteString.copyFrom(new byte[] {PREFIX, RecordStore.CUSTOMER_ID_KIND});
+    public static final ByteString CUSTOMER_ID = SystemRecordKind.CUSTOMER_ID.getPrefix();
 
     /** No stored result has a lower key. */
-    public static final ByteString FIRST_RESULT = ByteString.copyFrom(new byte[] {PREFIX, 'i'});
+    public static final ByteString FIRST_RESULT = SystemRecordKind.KEYED_RESULT.getPrefix();
 
     /** The value is empty once the import that has created the customer has stored all idempotency keys. */
-    public static final ByteString PENDING_KEYS = ByteString.copyFrom(new byte[] {PREFIX, 'j'});
+    public static final ByteString PENDING_KEYS = SystemRecordKind.PENDING_KEYS.getPrefix();
 
     /** The value is an encoded {@code Creation}. It expires with the creation's stored result. */
-    public static final ByteString CREATION = ByteString.copyFrom(new byte[] {PREFIX, 'k'});
+    public static final ByteString CREATION = SystemRecordKind.CREATION.getPrefix();
 
     /** The value is an encoded {@code HoldList}. */
-    public static final ByteString HOLDS = ByteString.copyFrom(new byte[] {PREFIX, 'l'});
+    public static final ByteString HOLDS = SystemRecordKind.HOLDS.getPrefix();
 
     /** The value is an encoded {@code ResumePoint}. */
-    public static final ByteString RESUME_POINT = ByteString.copyFrom(new byte[] {PREFIX, 'm'});
+    public static final ByteString RESUME_POINT = SystemRecordKind.RESUME_POINT.getPrefix();
 
     /** The value is the last {@code Request.import_run_id}, in big-endian order. With a batch id appended, the key is that of a receipt, whose value is an encoded {@code ImportBatch}. */
-    public static final ByteString IMPORT_RUN = ByteString.copyFrom(new byte[] {PREFIX, 'n'});
+    public static final ByteString IMPORT_RUN = SystemRecordKind.IMPORT_RUN.getPrefix();
 
     /** It exists while a restore has dropped results that its later parts are to store again. */
-    public static final ByteString DROPPED_RESULTS = ByteString.copyFrom(new byte[] {PREFIX, 'o'});
+    public static final ByteString DROPPED_RESULTS = SystemRecordKind.DROPPED_RESULTS.getPrefix();
 
     /** The value has the encoded mutations of a prepared part. Their expiry times are relative. */
-    public static final ByteString INTENT = ByteString.copyFrom(new byte[] {PREFIX, 't'});
+    public static final ByteString INTENT = SystemRecordKind.INTENT.getPrefix();
 
     /** The value is an encoded {@code RestoreHistory}. */
-    public static final ByteString RESTORES = ByteString.copyFrom(new byte[] {PREFIX, 'u'});
+    public static final ByteString RESTORES = SystemRecordKind.RESTORES.getPrefix();
 
     /** Where the commit time starts in the key of a journal record. */
     public static final int JOURNAL_TIME_OFFSET = 2;
-
-    /** It precedes the id and the stored results, so a descending salvage of those never passes the journal. */
-    private static final byte JOURNAL_KIND = 'a';
-
-    private static final byte REPLACED_RECORDS_KIND = 'b';
-
-    /** In ascending order: the results of idempotency keys, the creation, the holds, and the restores. */
-    private static final String BACKED_UP_KINDS = "iklu";
 
     private SystemKeys() {}
 
     /** The key of the {@code JournalRecord} of the change at {@code commitTime}. */
     public static ByteString forJournal(long commitTime) {
-        return createTimeKey(JOURNAL_KIND, commitTime);
+        return createTimeKey(SystemRecordKind.JOURNAL, commitTime);
     }
 
     /** The key of the {@code ReplacedRecords} of the change at {@code commitTime}. */
     public static ByteString forReplacedRecords(long commitTime) {
-        return createTimeKey(REPLACED_RECORDS_KIND, commitTime);
+        return createTimeKey(SystemRecordKind.REPLACED_RECORDS, commitTime);
     }
 
     /** The key of the {@code RestoreStep} of the change at {@code commitTime}. It has the kind of the {@code ReplacedRecords}. */
@@ -78,44 +70,31 @@ public final class SystemKeys {
     }
 
     public static boolean isReplacedRecordsKey(Slice key) {
-        return isSystemKey(key) && key.getLength() > 1 && key.getByte(1) == REPLACED_RECORDS_KIND;
+        return SystemRecordKind.findKind(key) == SystemRecordKind.REPLACED_RECORDS;
     }
 
-    private static ByteString createTimeKey(byte kind, long commitTime) {
+    private static ByteString createTimeKey(SystemRecordKind kind, long commitTime) {
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(JOURNAL_TIME_OFFSET + Long.BYTES)
                 .put(PREFIX)
-                .put(kind)
+                .put(kind.getCode())
                 .putLong(commitTime)
                 .array());
     }
 
     /** Returns whether a backup keeps the history of this system record. The feed sends the id separately. */
     public static boolean isBackedUp(Slice key) {
-        return isSystemKey(key) && key.getLength() > 1 && BACKED_UP_KINDS.indexOf(key.getByte(1)) >= 0;
+        return SystemRecordKind.matchesKey(key, SystemRecordKind::hasBackupHistory);
     }
 
     /** Returns the lowest key from {@code key} on that is a user's or {@link #isBackedUp}, or null. */
     public static @Nullable ByteString findBackedUpKey(ByteString key) {
-        if (!isSystemKey(key) || isBackedUp(Slice.copyOf(key))) {
-            return key;
-        }
-        int kind = key.size() > 1 ? Byte.toUnsignedInt(key.byteAt(1)) : 0;
-        return BACKED_UP_KINDS
-                .chars()
-                .filter(each -> each > kind)
-                .mapToObj(each -> ByteString.copyFrom(new byte[] {PREFIX, (byte) each}))
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** Returns whether the record exists only for the feed of this jurisdiction, and can have old values. */
-    public static boolean isJournalKey(Slice key) {
-        return findJournalTime(key) != 0 || isReplacedRecordsKey(key);
+        return SystemRecordKind.findNextKey(key, SystemRecordKind::hasBackupHistory);
     }
 
     /** Returns the commit time in a result of {@link #forJournal}, or 0 for any other key. */
     public static long findJournalTime(Slice key) {
-        return key.getLength() == JOURNAL_TIME_OFFSET + Long.BYTES && isSystemKey(key) && key.getByte(1) == JOURNAL_KIND
+        return key.getLength() == JOURNAL_TIME_OFFSET + Long.BYTES
+                        && SystemRecordKind.findKind(key) == SystemRecordKind.JOURNAL
                 ? ByteBuffer.wrap(key.getArray()).getLong(key.getOffset() + JOURNAL_TIME_OFFSET)
                 : 0;
     }
@@ -132,7 +111,7 @@ public final class SystemKeys {
     public static ByteString forFragment(int index) {
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(2 + Integer.BYTES)
                 .put(PREFIX)
-                .put((byte) 'f')
+                .put(SystemRecordKind.FRAGMENT.getCode())
                 .putInt(index)
                 .array());
     }

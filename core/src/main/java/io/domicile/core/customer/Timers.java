@@ -13,7 +13,7 @@ import java.nio.ByteBuffer;
  * key of its record, and its value is empty. A timer whose record has another deadline has no effect.
  */
 public final class Timers {
-    public static final ByteString PREFIX = ByteString.copyFrom(new byte[] {SystemKeys.PREFIX, 'e'});
+    public static final ByteString PREFIX = SystemRecordKind.EXPIRY_TIMER.getPrefix();
 
     public static final int RECORD_KEY_OFFSET = 2 + Long.BYTES;
 
@@ -24,10 +24,6 @@ public final class Timers {
         PREFIX.copyTo(key);
         key.putLong(deadlineMillis).put(recordKey.getArray(), recordKey.getOffset(), recordKey.getLength());
         return new Slice().wrap(key.array());
-    }
-
-    public static boolean isTimerKey(Slice key) {
-        return SystemKeys.isSystemKey(key) && key.getLength() > 1 && key.getByte(1) == PREFIX.byteAt(1);
     }
 
     public static long decodeDeadline(ByteString timerKey) {

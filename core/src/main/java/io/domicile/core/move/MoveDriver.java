@@ -588,7 +588,7 @@ public final class MoveDriver {
                     border,
                     move,
                     stream,
-                    customers.openExport(digest, resumePoints.getBase()).omitJournal(),
+                    customers.openExport(digest, resumePoints.getBase()).markForMove(),
                     resumePoints,
                     new ReadAhead(customers.getStore(), clock, settings.chunkBytes(), () -> wakeCustomer(digest)),
                     this::hasNoLinks);

@@ -2,13 +2,14 @@ package io.domicile.core.request;
 
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.StoredResults;
-import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.SystemRecordKind;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.StoredRecord;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.PriorityQueue;
 import java.util.Queue;
 
@@ -57,10 +58,12 @@ final class SalvagedResults {
             return scannedBytes <= MAX_SCANNED_BYTES;
         }
         boolean isLarge = ResultKeys.isResultKey(key) && recordBytes > MAX_SMALL_RESULT_BYTES;
-        if (record.getKey().equals(SystemKeys.HOLDS) || record.getKey().equals(SystemKeys.RESTORES)) {
+        SystemRecordKind.Restore treatment =
+                Objects.requireNonNull(SystemRecordKind.findKind(key)).getRestore();
+        if (treatment == SystemRecordKind.Restore.KEPT) {
             pinnedRecords.add(record);
             keptBytes += recordBytes;
-        } else if (record.getExpiresAtMillis() > watermarkMillis) {
+        } else if (treatment == SystemRecordKind.Restore.UNEXPIRED && record.getExpiresAtMillis() > watermarkMillis) {
             (isLarge ? largeResults : smallResults).add(record);
             keptBytes += recordBytes;
         }

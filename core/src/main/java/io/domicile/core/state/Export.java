@@ -5,6 +5,7 @@ import io.domicile.core.customer.ExpiredRecordException;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.StoredResults;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.SystemRecordKind;
 import io.domicile.core.customer.Timers;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
@@ -51,7 +52,7 @@ public final class Export implements ChangeObserver {
     private long memoryBytes;
     private long maxMemoryBytes = Long.MAX_VALUE;
     private boolean omitsSystemKeys;
-    private boolean omitsJournal;
+    private boolean isForMove;
     private boolean includesIdempotencyKeys;
     private long keyWatermarkMillis;
     private long expiryCutoffMillis;
@@ -86,8 +87,8 @@ public final class Export implements ChangeObserver {
     }
 
     /** Omits the journal, which only the feed of this jurisdiction reads. The call precedes the first read. */
-    public Export omitJournal() {
-        omitsJournal = true;
+    public Export markForMove() {
+        isForMove = true;
         return this;
     }
 
@@ -159,7 +160,7 @@ public final class Export implements ChangeObserver {
         customers.readHeader(digest.high(), digest.low(), header);
         if (nextKey != null) {
             nextKey = scanSlice(nextKey, maxBytes, record -> {
-                boolean isOmitted = omitsJournal && SystemKeys.isJournalKey(record.getKey());
+                boolean isOmitted = isForMove && isOmittedFromMoves(record.getKey());
                 if (!isOmitted && !isExpired(record) && !hasChanged(record)) {
                     if (Deadlines.hasPassed(Timers.findDeadline(record), expiryCutoffMillis)) {
                         throw new ExpiredRecordException(List.of(record.getKey().toByteString()));
@@ -202,7 +203,7 @@ public final class Export implements ChangeObserver {
     public void observe(Change change) {
         for (StoredRecord mutation : change.getMutationsList()) {
             if ((omitsSystemKeys && isOmittedSystemRecord(mutation))
-                    || (omitsJournal && SystemKeys.isJournalKey(Slice.copyOf(mutation.getKey())))) {
+                    || (isForMove && isOmittedFromMoves(Slice.copyOf(mutation.getKey())))) {
                 continue;
             }
             Integer previousSize = changedKeys.put(mutation.getKey(), mutation.getSerializedSize());
@@ -211,6 +212,10 @@ public final class Export implements ChangeObserver {
                     ? KEY_OVERHEAD_BYTES + mutation.getKey().size()
                     : 0;
         }
+    }
+
+    private static boolean isOmittedFromMoves(Slice key) {
+        return SystemRecordKind.matchesKey(key, SystemRecordKind::isOmittedFromMoves);
     }
 
     private boolean isOmittedSystemRecord(StoredRecord record) {
@@ -241,27 +246,22 @@ public final class Export implements ChangeObserver {
         RecordStore.ScannedSlice slice =
                 customers.getStore().scanSlice(digest, fromKey, minVersion, maxBytes, limitedVisitor);
         ByteString endKey = limitScanPosition(slice.nextKey());
-        return Objects.equals(endKey, SystemKeys.FIRST_RESULT)
-                        && !Objects.equals(endKey, slice.nextKey())
-                        && slice.scannedBytes() < maxBytes
-                ? scanSlice(SystemKeys.FIRST_RESULT, maxBytes - slice.scannedBytes(), visitor)
+        return endKey != null && !endKey.equals(slice.nextKey()) && slice.scannedBytes() < maxBytes
+                ? scanSlice(endKey, maxBytes - slice.scannedBytes(), visitor)
                 : endKey;
     }
 
     private boolean isInScannedRange(Slice key) {
-        return !SystemKeys.isSystemKey(key)
-                || (includesIdempotencyKeys && key.toByteString().startsWith(SystemKeys.FIRST_RESULT));
+        return !SystemKeys.isSystemKey(key) || SystemRecordKind.matchesKey(key, this::isScannedKind);
+    }
+
+    private boolean isScannedKind(SystemRecordKind kind) {
+        return includesIdempotencyKeys && kind.hasExportedKeys();
     }
 
     /** The system keys follow all others, so a scan that omits them ends at the first, or skips to the idempotency keys. */
     private @Nullable ByteString limitScanPosition(@Nullable ByteString key) {
-        if (!omitsSystemKeys || key == null || isInScannedRange(Slice.copyOf(key))) {
-            return key;
-        }
-        return includesIdempotencyKeys
-                        && ByteString.unsignedLexicographicalComparator().compare(key, SystemKeys.FIRST_RESULT) < 0
-                ? SystemKeys.FIRST_RESULT
-                : null;
+        return !omitsSystemKeys || key == null ? key : SystemRecordKind.findNextKey(key, this::isScannedKind);
     }
 
     private boolean isExpired(RecordView record) {

@@ -2,8 +2,7 @@ package io.domicile.core.state;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.Moves;
-import io.domicile.core.customer.ResultKeys;
-import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.SystemRecordKind;
 import io.domicile.core.customer.Timers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.Requests;
@@ -120,23 +119,20 @@ public final class RecordRewrite implements ChangeObserver {
         customers.removeRewrite(digest, this);
     }
 
-    /** The journal has old values. A stale timer or a resume point can have the key of a deleted record. */
     private static void copyRecord(RecordView record, boolean erasesReadNumbers, ProtoWriter batch) {
-        Slice key = record.getKey();
-        if (!SystemKeys.isSystemKey(key)) {
+        SystemRecordKind kind = SystemRecordKind.findKind(record.getKey());
+        if (kind == null) {
             record.writeTo(batch, Change.MUTATIONS_FIELD_NUMBER);
             if (record.getExpiresAtMillis() != 0) {
                 batch.writeMessage(Change.MUTATIONS_FIELD_NUMBER, Timers.createTimer(record.toMessage()));
             }
-        } else if (ResultKeys.isResultKey(key)) {
+        } else if (kind.getPurge() == SystemRecordKind.Purge.REDACTED) {
             batch.writeMessage(
                     Change.MUTATIONS_FIELD_NUMBER,
                     record.toMessage().toBuilder()
                             .setValue(removeReadValues(record.getValue(), erasesReadNumbers))
                             .build());
-        } else if (!SystemKeys.isJournalKey(key)
-                && !Timers.isTimerKey(key)
-                && !key.toByteString().equals(SystemKeys.RESUME_POINT)) {
+        } else if (kind.getPurge() == SystemRecordKind.Purge.KEPT) {
             record.writeTo(batch, Change.MUTATIONS_FIELD_NUMBER);
         }
     }

@@ -2,22 +2,22 @@ package io.domicile.core.transaction;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.SystemRecordKind;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.TransactionId;
-import io.domicile.storage.RecordStore;
 import java.nio.ByteBuffer;
 
 /** The {@link SystemKeys} of transactions across customers. */
 public final class TransactionKeys {
     public static final ByteString INTENT = SystemKeys.INTENT;
 
-    static final ByteString DECISION_PREFIX = createPrefix('d');
-    static final ByteString DECISION_END = createPrefix('e');
+    static final ByteString DECISION_PREFIX = SystemRecordKind.DECISION.getPrefix();
+    static final ByteString DECISION_END = SystemRecordKind.DECISION.computeEndKey();
 
     /** Decision time 0 is the key of the link horizon. */
-    public static final ByteString LINK_PREFIX = createPrefix('g');
+    public static final ByteString LINK_PREFIX = SystemRecordKind.LINK.getPrefix();
 
-    public static final ByteString LINK_END = createPrefix('h');
+    public static final ByteString LINK_END = SystemRecordKind.LINK.computeEndKey();
 
     private static final int PREFIX_BYTES = 2;
 
@@ -52,9 +52,5 @@ public final class TransactionKeys {
 
     private static ByteBuffer skipPrefix(Slice key) {
         return ByteBuffer.wrap(key.getArray(), key.getOffset() + PREFIX_BYTES, key.getLength() - PREFIX_BYTES);
-    }
-
-    private static ByteString createPrefix(char kind) {
-        return ByteString.copyFrom(new byte[] {RecordStore.SYSTEM_KEY_PREFIX, (byte) kind});
     }
 }

@@ -3,7 +3,7 @@ package io.domicile.testing.simulation;
 import static io.domicile.testing.simulation.Draws.drawLogUniform;
 
 import io.domicile.client.internal.ShardAddress;
-import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.SystemRecordKind;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Holder;
@@ -107,7 +107,9 @@ final class DiskLossInjector {
         node.getDevice().corrupted = true;
         List<DamageOnRead> faults =
                 node.getShards().stream().map(shard -> shard.damageOnRead).toList();
-        faults.forEach(fault -> fault.scheduleDamage(key -> SystemKeys.isJournalKey(Slice.copyOf(key))));
+        faults.forEach(fault -> fault.scheduleDamage(key -> SystemRecordKind.matchesKey(
+                Slice.copyOf(key),
+                kind -> kind == SystemRecordKind.JOURNAL || kind == SystemRecordKind.REPLACED_RECORDS)));
         active.addFault(node.machine.jurisdiction, "journal damage of " + node.getDevice(), durationMillis, () -> {
             cluster.environment.addCount(
                     "damaged_journal_reads",

@@ -45,7 +45,7 @@ class PurgeAndHoldTest {
     enum Bug {
         JOURNAL_KEPT(
                 PurgeAndHoldTest::purgeDeletedRecord,
-                new Edit("core.state.RecordRewrite", "!SystemKeys.isJournalKey(key)", "true")),
+                new Edit("core.state.RecordRewrite", "Purge.KEPT", "Purge.KEPT || kind.isOmittedFromMoves()")),
         READ_VALUE_KEPT(
                 PurgeAndHoldTest::purgeDeletedRecord,
                 new Edit("core.state.RecordRewrite", "hasReadValue ? result", "false ? result")),
