@@ -1,6 +1,7 @@
 package io.domicile.core.backup;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.PlacementTransition;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.codec.Slice;
@@ -10,7 +11,6 @@ import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.RepositoryState;
-import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import io.domicile.storage.RecordStore;
@@ -98,8 +98,8 @@ final class Repository {
                 STATE_DIGEST,
                 CustomerHeader.newBuilder()
                         .setSequence(previous == null ? 1 : previous.getSequence() + 1)
-                        .setPlacement(Placement.newBuilder()
-                                .setResidence(Residence.RESIDENCE_RESIDENT)
+                        .setPlacement(PlacementTransition.CREATE
+                                .applyTo(Placement.newBuilder())
                                 .setRepositoryState(copy.build().toByteString()))
                         .build(),
                 /* clear= */ true,

@@ -1,6 +1,7 @@
 package io.domicile.core.backup;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.PlacementTransition;
 import io.domicile.core.state.Customers;
 import io.domicile.core.transaction.ErasedLinks;
 import io.domicile.protocol.Quarantine;
@@ -43,8 +44,8 @@ final class SeedHeaders {
                 return null;
             } else if (customer.getMatch() == BackupMatch.BACKUP_MATCH_NONE) {
                 placement.setArrivalAttempt(Moves.getArrivalAttempt(newest.getGeneration(), placement));
-                Quarantine.clearMark(placement)
-                        .setResidence(Residence.RESIDENCE_ABSENT)
+                PlacementTransition.RECOVER_AS_ABSENT
+                        .applyTo(Quarantine.clearMark(placement))
                         .setLost(true);
                 header.setGeneration(newest.getGeneration() + 1);
             } else if (mayBePartial) {
@@ -52,8 +53,8 @@ final class SeedHeaders {
             }
         } else if (residence == Residence.RESIDENCE_STAGING || residence == Residence.RESIDENCE_PREPARED) {
             // Without a stream, the source must send all records again.
-            placement
-                    .setResidence(Residence.RESIDENCE_STAGING)
+            PlacementTransition.STAGE
+                    .applyTo(placement)
                     .clearStream()
                     .clearNextChunk()
                     .clearResumedStream();

@@ -12,7 +12,6 @@ import io.domicile.protocol.wire.MoveSource;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PlacementOrBuilder;
-import io.domicile.protocol.wire.Residence;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -179,8 +178,8 @@ public final class Moves {
         change.setClear(true).clearMutations().getHeaderBuilder().setGeneration(move.getAttempt());
         return putMove(
                 change,
-                Quarantine.clearMark(placement.toBuilder())
-                        .setResidence(Residence.RESIDENCE_ABSENT)
+                PlacementTransition.DEPART
+                        .applyTo(Quarantine.clearMark(placement.toBuilder()))
                         .setAttempt(move.getAttempt())
                         .setEpoch(epoch)
                         .setPinned(false)
@@ -215,7 +214,7 @@ public final class Moves {
     public static Change.Builder abort(Change.Builder change, Placement placement, Move move) {
         return putMove(
                 change,
-                placement.toBuilder().setResidence(Residence.RESIDENCE_RESIDENT),
+                PlacementTransition.UNFREEZE.applyTo(placement.toBuilder()),
                 move.toBuilder()
                         .setState(MoveState.MOVE_STATE_ABORTING)
                         .setDecisionSequence(change.getHeader().getSequence()));
@@ -224,7 +223,7 @@ public final class Moves {
     public static Change.Builder setFrozen(Change.Builder change, Placement placement, Move move, boolean frozen) {
         return putMove(
                 change,
-                placement.toBuilder().setResidence(frozen ? Residence.RESIDENCE_FROZEN : Residence.RESIDENCE_RESIDENT),
+                (frozen ? PlacementTransition.FREEZE : PlacementTransition.UNFREEZE).applyTo(placement.toBuilder()),
                 move.toBuilder().setState(frozen ? MoveState.MOVE_STATE_CUTTING_OVER : MoveState.MOVE_STATE_COPYING));
     }
 }

@@ -1,6 +1,7 @@
 package io.domicile.core.move;
 
 import io.domicile.core.customer.EvidenceHorizons;
+import io.domicile.core.customer.PlacementTransition;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.routing.OwnedCustomer;
@@ -174,10 +175,11 @@ final class ChunkStager {
                 .setLatestRequestMillis(chunk.hasFinalState() ? finalState.getLatestRequestMillis() : chunkCount);
         Placement placement = customer.getPlacement();
         if (chunkCount == 1 || chunk.hasFinalState() || placement.getResidence() != Residence.RESIDENCE_STAGING) {
+            PlacementTransition transition =
+                    chunk.hasFinalState() ? PlacementTransition.PREPARE : PlacementTransition.STAGE;
             change.getHeaderBuilder()
-                    .setPlacement(placement.toBuilder()
-                            .setResidence(
-                                    chunk.hasFinalState() ? Residence.RESIDENCE_PREPARED : Residence.RESIDENCE_STAGING)
+                    .setPlacement(transition
+                            .applyTo(placement.toBuilder())
                             .setHintJurisdiction(border.getJurisdiction(message.getOriginNodeId()))
                             .setEpoch(chunk.getEpoch())
                             .setHasHolds(finalState.getHasHolds())

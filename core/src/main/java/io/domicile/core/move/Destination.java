@@ -1,6 +1,7 @@
 package io.domicile.core.move;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.PlacementTransition;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
@@ -128,8 +129,8 @@ final class Destination {
         Placement.Builder placement = customer.getPlacement().toBuilder();
         Change.Builder change = customer.createChange();
         if (generation == attempt && placement.getResidence() == Residence.RESIDENCE_PREPARED) {
-            placement
-                    .setResidence(Residence.RESIDENCE_RESIDENT)
+            PlacementTransition.ARRIVE
+                    .applyTo(placement)
                     .setHome(decision.getHome())
                     .setEpoch(decision.getEpoch())
                     .setAttempt(attempt)
@@ -198,8 +199,8 @@ final class Destination {
                 return;
             }
             change.setClear(true).getHeaderBuilder().setGeneration(attempt + 1);
-            placement
-                    .setResidence(Residence.RESIDENCE_ABSENT)
+            PlacementTransition.DISCARD_COPY
+                    .applyTo(placement)
                     .setHintJurisdiction(border.getJurisdiction(message.getOriginNodeId()))
                     .setEpoch(message.getDecision().getEpoch())
                     .clearStream()

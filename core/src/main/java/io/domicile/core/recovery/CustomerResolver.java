@@ -1,6 +1,7 @@
 package io.domicile.core.recovery;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.PlacementTransition;
 import io.domicile.core.runtime.Floors;
 import io.domicile.core.state.Customers;
 import io.domicile.protocol.Quarantine;
@@ -433,8 +434,8 @@ final class CustomerResolver {
         } else if (placement.getResidence() == Residence.RESIDENCE_PREPARED) {
             outcome = Outcome.ARRIVED;
         }
-        placement
-                .setResidence(outcome == Outcome.LOST ? Residence.RESIDENCE_ABSENT : Residence.RESIDENCE_RESIDENT)
+        (outcome == Outcome.LOST ? PlacementTransition.RECOVER_AS_ABSENT : PlacementTransition.RECOVER_AS_RESIDENT)
+                .applyTo(placement)
                 .setLost(outcome == Outcome.LOST)
                 .setArrivalAttempt(Math.max(placement.getArrivalAttempt(), findLastArrival(Integer.MAX_VALUE)))
                 .clearHintJurisdiction()
@@ -482,8 +483,8 @@ final class CustomerResolver {
         } else {
             Quarantine.addReason(placement, QuarantineReason.QUARANTINE_REASON_DUPLICATE_ID);
         }
-        placement
-                .setResidence(Residence.RESIDENCE_ABSENT)
+        PlacementTransition.RECOVER_AS_ABSENT
+                .applyTo(placement)
                 .setAttempt(location.attempt())
                 .setEpoch(records.stream()
                         .mapToLong(record -> record.summary().getEpoch())

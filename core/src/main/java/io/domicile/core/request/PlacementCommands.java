@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.command.Evaluation;
 import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.PlacementTransition;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.routing.OwnedCustomer;
@@ -29,7 +30,6 @@ import io.domicile.protocol.wire.PlacementOrBuilder;
 import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Rehome;
 import io.domicile.protocol.wire.Request;
-import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import io.domicile.protocol.wire.StartMove;
 import io.domicile.protocol.wire.StoredRecord;
@@ -134,8 +134,8 @@ final class PlacementCommands {
         if (OUTER_WHITESPACE.matcher(name).find()) {
             return Failures.createInvalid("the name in a new customer id must not start or end with whitespace");
         }
-        Placement.Builder placement = Placement.newBuilder()
-                .setResidence(Residence.RESIDENCE_RESIDENT)
+        Placement.Builder placement = PlacementTransition.CREATE
+                .applyTo(Placement.newBuilder())
                 .setHome(command.getHome())
                 .setEpoch(1);
         // A recovery can have lost an earlier creation of this id, and with it the counters that it issued.

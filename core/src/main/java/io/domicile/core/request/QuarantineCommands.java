@@ -3,6 +3,7 @@ package io.domicile.core.request;
 import io.domicile.core.customer.EvidenceHorizons;
 import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.PlacementTransition;
 import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.FailureCode;
@@ -11,7 +12,6 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PrepareRestore;
 import io.domicile.protocol.wire.QuarantineReason;
-import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.Response;
 import java.util.List;
 import java.util.Set;
@@ -60,8 +60,8 @@ final class QuarantineCommands {
         }
         // The generation of a resident counts as its arrival, and no source would settle the one that a recovery has
         // set.
-        Placement.Builder resident = Quarantine.clearMark(placement.toBuilder())
-                .setResidence(Residence.RESIDENCE_RESIDENT)
+        Placement.Builder resident = PlacementTransition.RESTORE
+                .applyTo(Quarantine.clearMark(placement.toBuilder()))
                 .setEpoch(placement.getEpoch() + 1);
         int generation = change.getHeader().getGeneration();
         if (placement.getSettledAttempt() >= placement.getArrivalAttempt()) {

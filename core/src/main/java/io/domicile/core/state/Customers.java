@@ -1,6 +1,7 @@
 package io.domicile.core.state;
 
 import com.google.protobuf.ByteString;
+import io.domicile.core.customer.PlacementTransition;
 import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Deadlines;
@@ -14,7 +15,6 @@ import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.DeltaBase;
 import io.domicile.protocol.wire.Placement;
-import io.domicile.protocol.wire.Residence;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.RecordStore;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -163,8 +163,8 @@ public final class Customers {
         CustomerHeader initial = INITIAL_HEADERS_BY_HOME.get(digest.getInitialHome());
         return digest.isCatalog()
                 ? initial.toBuilder()
-                        .setPlacement(initial.getPlacement().toBuilder()
-                                .setResidence(Residence.RESIDENCE_RESIDENT)
+                        .setPlacement(PlacementTransition.CREATE
+                                .applyTo(initial.getPlacement().toBuilder())
                                 .setPinned(true))
                         .build()
                 : initial;

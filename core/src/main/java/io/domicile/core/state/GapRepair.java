@@ -1,6 +1,7 @@
 package io.domicile.core.state;
 
 import io.domicile.core.customer.Moves;
+import io.domicile.core.customer.PlacementTransition;
 import io.domicile.core.state.HeldChanges.Held;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.wire.Change;
@@ -116,8 +117,8 @@ public final class GapRepair {
 
     /** Only a creation, a re-home or an arrival changes the owner. Each leaves a resident without an undecided move. */
     private static Placement createRelease(CustomerHeader previous, int home, long sequence) {
-        Placement.Builder placement = previous.getPlacement().toBuilder()
-                .setResidence(Residence.RESIDENCE_RESIDENT)
+        Placement.Builder placement = PlacementTransition.RECOVER_AS_RESIDENT
+                .applyTo(previous.getPlacement().toBuilder())
                 .setHome(home)
                 .setEpoch(previous.getPlacement().getEpoch() + 1)
                 .setAttempt(Math.max(previous.getPlacement().getAttempt(), previous.getGeneration()))

@@ -6,6 +6,7 @@ import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import io.domicile.core.state.Customers;
+import io.domicile.protocol.wire.Placement;
 import io.domicile.storage.RecordStore;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,6 +29,13 @@ class ApplierRulesTest {
         assertThat(listOtherCallers(RecordStore.class, methodName))
                 .filteredOn(caller -> !OTHER_STORE_WRITERS.contains(caller))
                 .containsOnly("Customers");
+    }
+
+    @Test
+    void onlyPlacementTransitionSetsResidence() {
+        assertThat(Stream.of("setResidence", "setResidenceValue", "clearResidence")
+                        .flatMap(methodName -> listOtherCallers(Placement.Builder.class, methodName)))
+                .containsOnly("PlacementTransition");
     }
 
     @ParameterizedTest
