@@ -5,6 +5,7 @@ import io.domicile.core.recovery.RecoveryCoordinator;
 import io.domicile.core.replica.Bootstrap;
 import io.domicile.core.replica.HolderRegistry;
 import io.domicile.core.replica.Partition;
+import io.domicile.core.replica.PartitionStatus;
 import io.domicile.core.replica.Partitions;
 import io.domicile.core.replica.ReplicaLifecycle;
 import io.domicile.core.runtime.Counters;
@@ -151,7 +152,7 @@ final class OperatorCommands {
                 .putCounters("record_cache_hits", store.getCacheCounts().hitCount())
                 .putCounters("record_cache_misses", store.getCacheCounts().missCount());
         for (Partition partition : partitions.getAll()) {
-            partition.addStatus(status, localShard.getRegion());
+            PartitionStatus.addStatus(partition, status, localShard.getRegion());
         }
         return status;
     }

@@ -4,6 +4,7 @@ import io.domicile.protocol.Digest;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.MoveId;
 import io.domicile.protocol.Quarantine;
+import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
@@ -225,5 +226,20 @@ public final class Moves {
                 change,
                 (frozen ? PlacementTransition.FREEZE : PlacementTransition.UNFREEZE).applyTo(placement.toBuilder()),
                 move.toBuilder().setState(frozen ? MoveState.MOVE_STATE_CUTTING_OVER : MoveState.MOVE_STATE_COPYING));
+    }
+
+    public static boolean isDeferredCutover(ChangeView change) {
+        return change.isScrubbed() && isCutover(change.getHeader().toMessage());
+    }
+
+    /** Returns false for a commit that a recovery has decided, and for the grant of a claim, which removes no records. */
+    public static boolean isCutover(CustomerHeader header) {
+        Move move = find(header.getPlacement(), header.getGeneration());
+        return move != null
+                && move.getState() == MoveState.MOVE_STATE_ERASING
+                && move.getDecisionSequence() == header.getSequence()
+                && move.getIncarnation() == 0
+                && !move.getGrantsClaim()
+                && !move.getPurge();
     }
 }

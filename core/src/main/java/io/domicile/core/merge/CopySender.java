@@ -325,7 +325,7 @@ final class CopySender {
                         .setExtentBytes(extentBytes)
                         .setHeader(header);
             }
-            openExport = customers.openExport(digest, findBase(request, nextCustomerIndex));
+            openExport = Export.openExport(customers, digest, findBase(request, nextCustomerIndex));
         }
         Export export = openExport;
         if (export == null || !export.isOpen()) {

@@ -21,6 +21,7 @@ import io.domicile.core.runtime.LocalShard;
 import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.state.Customers;
+import io.domicile.core.state.Export;
 import io.domicile.core.stream.ReadAhead;
 import io.domicile.core.time.LocalClock;
 import io.domicile.core.transaction.LinkReader;
@@ -588,7 +589,7 @@ public final class MoveDriver {
                     border,
                     move,
                     stream,
-                    customers.openExport(digest, resumePoints.getBase()).markForMove(),
+                    Export.openExport(customers, digest, resumePoints.getBase()).markForMove(),
                     resumePoints,
                     new ReadAhead(customers.getStore(), clock, settings.chunkBytes(), () -> wakeCustomer(digest)),
                     this::hasNoLinks);

@@ -7,11 +7,8 @@ import java.util.ArrayDeque;
  * across groups can overlap the cache misses of applying.
  */
 final class ApplyQueue {
-    /** A batch of this size overlaps as many misses as the processor allows. */
-    static final int BATCH_ENTRY_COUNT = 32;
-
     private final EntryPrefetcher prefetcher;
-    private final ArrayDeque<GroupHost> groups = new ArrayDeque<>();
+    private final ArrayDeque<QueuedGroup> groups = new ArrayDeque<>();
     private long entryCount;
 
     ApplyQueue(EntryPrefetcher prefetcher) {
@@ -19,11 +16,11 @@ final class ApplyQueue {
     }
 
     boolean hasFullBatch() {
-        return entryCount >= BATCH_ENTRY_COUNT;
+        return entryCount >= EntryPrefetcher.BATCH_ENTRY_COUNT;
     }
 
     /** Adds the entries that {@code group} has just committed. A group may be added several times. */
-    void addEntries(GroupHost group, long newEntryCount) {
+    void addEntries(QueuedGroup group, long newEntryCount) {
         if (!group.equals(groups.peekLast())) {
             groups.add(group);
         }
@@ -35,7 +32,7 @@ final class ApplyQueue {
         if (groups.isEmpty()) {
             return false;
         }
-        for (GroupHost group : groups) {
+        for (QueuedGroup group : groups) {
             group.announceDeferredEntries();
         }
         prefetcher.prefetchEntries();

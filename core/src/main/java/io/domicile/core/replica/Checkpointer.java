@@ -70,9 +70,6 @@ public final class Checkpointer {
     /** Gives a checkpoint for which other work waits at least 120 MiB/s. */
     private static final double AWAITED_DEBT = 0.7;
 
-    /** The log and the space that is kept for unsaved changes together take up to six times the checkpoint size. */
-    static final int USABLE_BYTES_PER_CHECKPOINT_BYTE = 8;
-
     private static final long MIN_REDUCED_CHECKPOINT_BYTES = 16 << 20;
 
     /** A start replays and applies this many records in about 1 s, with two cores and before its code is compiled. */
@@ -286,7 +283,7 @@ public final class Checkpointer {
     /** Checkpoints become smaller as the disk fills, so that they do not exhaust it. */
     private long computeCheckpointBytes() {
         long usableBytes = Math.min(store.getUsableBytes(), retention.getLogUsableBytes());
-        long maxBytes = Math.min(usableBytes / USABLE_BYTES_PER_CHECKPOINT_BYTE, computeMaxReplayBytes());
+        long maxBytes = Math.min(usableBytes / LogRetention.USABLE_BYTES_PER_CHECKPOINT_BYTE, computeMaxReplayBytes());
         return Math.min(settings.checkpointBytes(), Math.max(MIN_REDUCED_CHECKPOINT_BYTES, maxBytes));
     }
 

@@ -1,12 +1,26 @@
 package io.domicile.core.replica;
 
 import io.domicile.core.raft.RaftGroup;
+import io.domicile.core.state.DetachedChanges;
 import io.domicile.protocol.wire.Tick;
 import java.util.ArrayDeque;
 import java.util.List;
 
 /** The time up to which a replica has all changes of its partition, according to the ticks of a {@link TickProposer}. */
 public final class ClosedTimes {
+    /** How far a replica has applied the logs of its partition. */
+    interface AppliedLogs {
+        List<RaftGroup> getGroups();
+
+        boolean isRecovering();
+
+        boolean isReconciling();
+
+        DetachedChanges getDetachedChanges();
+
+        long getAppliedIndex(RaftGroup group);
+    }
+
     /**
      * Neither time decreases while the replica is open and trusted. Both are 0 until all three groups have had a tick.
      *
@@ -28,10 +42,10 @@ public final class ClosedTimes {
         long resolvedTime;
     }
 
-    private final Partition partition;
+    private final AppliedLogs partition;
     private List<GroupTicks> ticksByHome = createTicks();
 
-    ClosedTimes(Partition partition) {
+    ClosedTimes(AppliedLogs partition) {
         this.partition = partition;
     }
 

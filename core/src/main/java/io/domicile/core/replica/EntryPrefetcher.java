@@ -11,11 +11,14 @@ import java.util.stream.Stream;
 
 /** Loads what a batch of committed entries will touch into the CPU cache, in stages whose misses overlap. */
 final class EntryPrefetcher {
+    /** A batch of this size overlaps as many misses as the processor allows. */
+    static final int BATCH_ENTRY_COUNT = 32;
+
     private static final int CHANGE_TAG = (Entry.CHANGE_FIELD_NUMBER << 3) | ProtoReader.LENGTH_DELIMITED;
     private static final int DIGEST_HIGH_TAG = (Change.DIGEST_HIGH_FIELD_NUMBER << 3) | ProtoReader.FIXED64;
     private static final int CACHE_LINE_BYTES = 64;
     private static final int MAX_PREFETCHED_ENTRY_BYTES = 1024;
-    private static final int MAX_ENTRY_COUNT = 2 * ApplyQueue.BATCH_ENTRY_COUNT;
+    private static final int MAX_ENTRY_COUNT = 2 * BATCH_ENTRY_COUNT;
 
     private final RecordStore store;
     private final Slice[] entries =

@@ -20,7 +20,7 @@ import io.domicile.protocol.Topology.Replica;
 import java.util.List;
 
 /** Builds Raft groups on a shard's clock, write-ahead log and peers. */
-public final class GroupFactory {
+public final class GroupFactory implements Partition.LogFactory {
     private static final long MIN_CATCH_UP_BYTES_PER_SECOND = 128 << 10;
 
     /** Entries that would fill more than one append at this size are a backlog. */
@@ -71,7 +71,8 @@ public final class GroupFactory {
                 Math.max(MIN_BACKLOG_ENTRY_COUNT, settings.chunkBytes() / TYPICAL_ENTRY_BYTES));
     }
 
-    PartitionLogs createLogs(List<RaftGroup> groups, PartitionApplier applier, ClosedTimes closedTimes) {
+    @Override
+    public PartitionLogs createLogs(List<RaftGroup> groups, PartitionApplier applier, ClosedTimes closedTimes) {
         return new PartitionLogs(
                 groups, applier, closedTimes, partitions.getPrefetcher(), raftSettings.retainedLogBytes(), () -> {
                     counters.count(Counter.LOG_COMPACTIONS_DURING_APPLY);
@@ -79,7 +80,8 @@ public final class GroupFactory {
                 });
     }
 
-    void appendDetachedEntry(ReplicaSet replicas, int home, PartitionEntry entry) {
+    @Override
+    public void appendDetachedEntry(ReplicaSet replicas, int home, PartitionEntry entry) {
         entryWriter.appendEntry(createIdentity(replicas, home), DetachedChanges.NO_INDEX, entry);
     }
 
@@ -91,7 +93,8 @@ public final class GroupFactory {
         return new GroupIdentity(replicas.getPartition(), home, localReplica, ranksAscending);
     }
 
-    RaftGroup createGroup(Partition partition, int home, DiskCapacity capacity) {
+    @Override
+    public RaftGroup createGroup(Partition partition, int home, DiskCapacity capacity) {
         ReplicaSet replicas = partition.getReplicas();
         GroupIdentity groupIdentity = createIdentity(replicas, home);
         GroupHost groupHost =

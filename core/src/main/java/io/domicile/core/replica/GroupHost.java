@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Connects one Raft group to its partition and its shard. */
-final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftListener {
+final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftListener, QueuedGroup {
     private static final Logger LOG = LoggerFactory.getLogger(RaftGroup.class);
 
     private static final int MAX_DEFERRED_ENTRY_BYTES = 16 << 10;
@@ -66,8 +66,8 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         this.partitions = partitions;
     }
 
-    /** Flushes the group, which has just been taken from the queue, and returns it. */
-    RaftGroup flushGroup() {
+    @Override
+    public RaftGroup flushGroup() {
         isFlushQueued = false;
         RaftGroup group = getGroup();
         group.flush();
@@ -154,11 +154,13 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
         return listener.getLaggingGroupCount();
     }
 
-    void announceDeferredEntries() {
+    @Override
+    public void announceDeferredEntries() {
         partition.getLogs().announceEntries(getGroup());
     }
 
-    void applyDeferredEntries() {
+    @Override
+    public void applyDeferredEntries() {
         partition.getLogs().applyCommitted(getGroup());
     }
 
@@ -175,7 +177,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
                 ? partition.getLogs().getProposals(group).startsAt(processedIndex + 1)
                 : processedIndex >= lastUrgentIndex || group.getCommitIndex() < firstUrgentIndex;
         boolean isUnlimited = getMaxBatchBytes() == Long.MAX_VALUE;
-        if (mayDefer && isUnlimited && group.getCommitIndex() - processedIndex <= ApplyQueue.BATCH_ENTRY_COUNT) {
+        if (mayDefer && isUnlimited && group.getCommitIndex() - processedIndex <= EntryPrefetcher.BATCH_ENTRY_COUNT) {
             partitions
                     .getApplyQueue(isLeader)
                     .addEntries(this, group.getCommitIndex() - Math.max(processedIndex, lastDeferredIndex));

@@ -25,6 +25,9 @@ import org.slf4j.LoggerFactory;
  * <p>Any one group keeps the log from being reused, so all drop their backlogs together.
  */
 public final class LogRetention {
+    /** The log and the space that is kept for unsaved changes together take up to six times the checkpoint size. */
+    static final int USABLE_BYTES_PER_CHECKPOINT_BYTE = 8;
+
     private static final Logger LOG = LoggerFactory.getLogger(LogRetention.class);
 
     /** A leader's window. With less room, a follower drops most of each window, and may never catch up. */
@@ -215,7 +218,7 @@ public final class LogRetention {
 
     /** The retained log takes at most half of the space that checkpoints of the full size do not need. */
     private boolean hasDiskPressure() {
-        long spareBytes = logUsableBytes - Checkpointer.USABLE_BYTES_PER_CHECKPOINT_BYTE * settings.checkpointBytes();
+        long spareBytes = logUsableBytes - USABLE_BYTES_PER_CHECKPOINT_BYTE * settings.checkpointBytes();
         return spareBytes < log.getRetainedBytes() || !store.hasCapacity() || !log.hasSpaceFor(LogPriority.PERIODIC);
     }
 

@@ -2,6 +2,7 @@ package io.domicile.core.replica;
 
 import io.domicile.core.peer.RemoteReplica;
 import io.domicile.core.peer.ReplicaSet;
+import io.domicile.core.raft.DiskCapacity;
 import io.domicile.core.raft.Leader;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.runtime.Counters;
@@ -28,18 +29,45 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One replica of a digest range: three Raft groups with the same members and customers. Their committed entries go through
  * {@link PartitionLogs} to the {@link PartitionApplier}.
  */
-public final class Partition {
+public final class Partition implements ClosedTimes.AppliedLogs {
+    /** What a partition asks of its shard. */
+    public interface Listener extends PartitionApplier.RewritePreparer, ShardSubscriber.Listener {
+        /** This replica needs the customer at {@code minSequence} or later, and no log is delivering it. */
+        void requestCopy(Partition partition, Digest digest, long minSequence);
+
+        /** Like {@link #requestCopy}, for a customer for which a request waits. */
+        void requestAwaitedCopy(Partition partition, Digest digest, long minSequence);
+
+        /** Like {@link #requestCopy}, but also on a full disk, where only a copy without records is installed. */
+        void requestTombstone(Partition partition, Digest digest, long minSequence);
+
+        boolean isMergeRunning(Partition partition);
+
+        /** This replica has started to serve one of the groups of {@code partition}. */
+        void notifyLeadership(Partition partition);
+    }
+
+    /** Builds the parts of a partition that need the shard's log and peers. */
+    public interface LogFactory {
+        RaftGroup createGroup(Partition partition, int home, DiskCapacity capacity);
+
+        PartitionLogs createLogs(List<RaftGroup> groups, PartitionApplier applier, ClosedTimes closedTimes);
+
+        void appendDetachedEntry(ReplicaSet replicas, int home, PartitionEntry entry);
+    }
+
     private final int index;
     private final ReplicaSet replicas;
     private final Customers customers;
     private final WaitList waitList;
-    private final PartitionListener listener;
+    private final Listener listener;
     private final RaftGroup[] groupsByHome = new RaftGroup[Topology.REGION_COUNT];
     private final List<RaftGroup> groups = new ArrayList<>();
     private final PartitionApplier applier;
@@ -77,8 +105,8 @@ public final class Partition {
             ReplicaSet replicas,
             Customers customers,
             WaitList waitList,
-            GroupFactory groupFactory,
-            PartitionListener listener) {
+            LogFactory groupFactory,
+            Listener listener) {
         this.replicas = replicas;
         index = replicas.getPartition();
         this.customers = customers;
@@ -135,15 +163,15 @@ public final class Partition {
         }
     }
 
-    /** Adds the partition's groups and its report to {@code target}. */
-    public void addStatus(ShardStatus.Builder target, int localRegion) {
+    /** Returns the result of {@code describer}, which it caches while the partition is suspended. */
+    ShardStatus computeStatus(Supplier<ShardStatus> describer) {
         ShardStatus status = cachedStatus;
         // A read does not wake the partition.
         if (status == null || status.getReplicas(0).getWorkCount() != getWorkCount()) {
-            status = PartitionStatus.describePartition(this, localRegion);
+            status = describer.get();
         }
         cachedStatus = isSuspended() ? status : null;
-        target.addAllGroups(status.getGroupsList()).addAllReplicas(status.getReplicasList());
+        return status;
     }
 
     void suspend(Runnable onResumed) {
@@ -160,6 +188,7 @@ public final class Partition {
         return ++quietRunCount;
     }
 
+    @Override
     public List<RaftGroup> getGroups() {
         return groups;
     }
@@ -187,6 +216,7 @@ public final class Partition {
         return group.listRemoteReplicas().stream().map(replicas::resolve).toList();
     }
 
+    @Override
     public boolean isRecovering() {
         return groups.get(0).isRecovering()
                 || groups.get(1).isRecovering()
@@ -194,6 +224,7 @@ public final class Partition {
     }
 
     /** Returns whether the replica may hold customers who have left, because a recovery has not finished. */
+    @Override
     public boolean isReconciling() {
         return groups.get(0).isReconciling()
                 || groups.get(1).isReconciling()
@@ -269,6 +300,7 @@ public final class Partition {
         return stamped.build();
     }
 
+    @Override
     public DetachedChanges getDetachedChanges() {
         return applier.getDetachedChanges();
     }
@@ -331,6 +363,7 @@ public final class Partition {
     }
 
     /** Returns the index up to which every entry of {@code group} has taken effect, or is among the {@link DetachedChanges}. */
+    @Override
     public long getAppliedIndex(RaftGroup group) {
         return Math.min(logs.getProcessedIndex(group), applier.getHeldChanges().getFirstIndex(group.getHome()) - 1);
     }

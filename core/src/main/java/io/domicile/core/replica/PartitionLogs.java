@@ -117,7 +117,7 @@ public final class PartitionLogs {
     void announceEntries(RaftGroup group) {
         int home = group.getHome();
         long processedIndex = getProcessedIndex(group);
-        long lastIndex = Math.min(group.getCommitIndex(), processedIndex + ApplyQueue.BATCH_ENTRY_COUNT);
+        long lastIndex = Math.min(group.getCommitIndex(), processedIndex + EntryPrefetcher.BATCH_ENTRY_COUNT);
         prefetcher.addEntries(group, Math.max(processedIndex, announcedIndexes[home]), lastIndex);
         announcedIndexes[home] = lastIndex;
     }

@@ -13,11 +13,16 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** Describes one replica for operators and for the catalog. */
-final class PartitionStatus {
+public final class PartitionStatus {
     private PartitionStatus() {}
 
-    /** Returns a status with only the partition's groups and its report. */
-    static ShardStatus describePartition(Partition partition, int localRegion) {
+    /** Adds the groups and the report of {@code partition} to {@code target}. */
+    public static void addStatus(Partition partition, ShardStatus.Builder target, int localRegion) {
+        ShardStatus status = partition.computeStatus(() -> describePartition(partition, localRegion));
+        target.addAllGroups(status.getGroupsList()).addAllReplicas(status.getReplicasList());
+    }
+
+    private static ShardStatus describePartition(Partition partition, int localRegion) {
         ShardStatus.Builder status = ShardStatus.newBuilder();
         partition.getGroups().forEach(group -> status.addGroups(describeGroup(partition, group, localRegion)));
         boolean isLagging = !status.getGroupsList().stream().allMatch(GroupStatus::getCaughtUp);

@@ -22,7 +22,7 @@ public final class Partitions implements HostedGroups {
     private final @Nullable Partition[] partitionsByIndex;
     private final List<Partition> partitions = new ArrayList<>();
     private final List<RaftGroup> groups = new ArrayList<>();
-    private final Queue<GroupHost> flushQueue = new ArrayDeque<>();
+    private final Queue<QueuedGroup> flushQueue = new ArrayDeque<>();
     private final EntryPrefetcher prefetcher;
     private final ApplyQueue leaderApplyQueue;
     private final ApplyQueue followerApplyQueue;
@@ -211,7 +211,7 @@ public final class Partitions implements HostedGroups {
         return isLeader ? leaderApplyQueue : followerApplyQueue;
     }
 
-    void queueFlush(GroupHost group) {
+    void queueFlush(QueuedGroup group) {
         flushQueue.add(group);
     }
 

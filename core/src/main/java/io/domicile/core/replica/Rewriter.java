@@ -5,6 +5,7 @@ import io.domicile.core.runtime.LoopScheduler;
 import io.domicile.core.runtime.ShardHealth;
 import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.state.Customers;
+import io.domicile.core.state.PendingRewrite;
 import io.domicile.core.state.RecordLoad;
 import io.domicile.core.state.RecordRewrite;
 import io.domicile.core.state.RewriteEstimate;
@@ -47,11 +48,11 @@ public final class Rewriter {
      * A damaged replica first waits for its repair: the commit scrubs its log, which the last intact replica may still need.
      */
     public boolean prepareRewrite(Digest digest, int generation) {
-        RecordRewrite rewrite = customers.findRewrite(digest);
+        PendingRewrite rewrite = customers.findRewrite(digest);
         if (customers.isDamaged(digest)) {
             return customers.isUnrepairable(digest);
         } else if (rewrite == null) {
-            new Job(digest, customers.openRewrite(digest, generation)).task.wakeTask();
+            new Job(digest, RecordRewrite.openRewrite(customers, digest, generation)).task.wakeTask();
         }
         return rewrite != null && rewrite.isComplete();
     }

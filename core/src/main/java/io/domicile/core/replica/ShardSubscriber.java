@@ -8,11 +8,26 @@ import io.domicile.protocol.wire.Residence;
 import java.util.List;
 
 /** Passes a partition's erasures to its logs, and its erasures and placements to the rest of the shard. */
-final class ShardSubscriber implements ApplySubscriber {
-    private final List<RaftGroup> groups;
-    private final PartitionListener listener;
+public final class ShardSubscriber implements ApplySubscriber {
+    /** The parts of the shard that follow erasures and placements. */
+    public interface Listener {
+        /** The customer's generation has risen, so any contents of a lower one must be erased. */
+        void notifyGeneration(Digest digest, int generation);
 
-    ShardSubscriber(List<RaftGroup> groups, PartitionListener listener) {
+        /** A tombstone has covered contents that this replica stored. */
+        void requestPurge();
+
+        /** The replica has replaced {@code previous} by {@code header}, whose placement may differ. */
+        void notifyPlacementChange(Digest digest, CustomerHeader previous, CustomerHeader header);
+
+        /** The placement of a customer with unfinished moves has changed. */
+        void notifyMoveChange(Digest digest);
+    }
+
+    private final List<RaftGroup> groups;
+    private final Listener listener;
+
+    ShardSubscriber(List<RaftGroup> groups, Listener listener) {
         this.groups = groups;
         this.listener = listener;
     }

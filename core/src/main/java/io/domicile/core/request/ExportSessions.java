@@ -172,8 +172,10 @@ public final class ExportSessions {
         boolean hasDelta = isOfCurrentHistory(cursor)
                 && base.getSequence() <= header.getSequence()
                 && customers.hasDelta(digest, base);
-        Export export = customers.openExport(
-                digest, hasDelta ? new Export.Base(base.getSequence(), base.getVersion(), cursor.getEndKey()) : null);
+        Export export = Export.openExport(
+                customers,
+                digest,
+                hasDelta ? new Export.Base(base.getSequence(), base.getVersion(), cursor.getEndKey()) : null);
         export.omitSystemKeys();
         DeltaBase start = DeltaBase.newBuilder()
                 .setSequence(header.getSequence())

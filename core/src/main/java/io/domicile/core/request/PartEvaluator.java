@@ -6,6 +6,7 @@ import io.domicile.core.result.ResultStore;
 import io.domicile.core.routing.LargePartLimiter;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counters;
+import io.domicile.core.state.ChangeSizes;
 import io.domicile.core.transaction.PartExecutor;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.codec.ProtoWriter;
@@ -87,7 +88,7 @@ final class PartEvaluator extends WriteEvaluator {
             return shedResult(evaluation);
         }
         long partBytes = estimatePartBytes(request, evaluation.getResponse());
-        if (partBytes > LargePartLimiter.MAX_SMALL_PART_BYTES) {
+        if (partBytes > ChangeSizes.MAX_SMALL_PART_BYTES) {
             if (!customer.admitsChange(LogPriority.LARGE_PART)) {
                 return shedRequest(NO_LOG_SPACE, evaluation.discardResponse().addResidence(customer.getPlacement()));
             } else if (!largeParts.tryAdmitPart(customer, partBytes)) {

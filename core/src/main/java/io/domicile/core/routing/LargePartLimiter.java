@@ -11,9 +11,6 @@ import java.util.Set;
  * preallocated space of every replica's log: a refused entry would block its group, and with it the release of every lock.
  */
 public final class LargePartLimiter {
-    /** A part up to this size commits in the log's reserve, so no further space is preallocated for it. */
-    public static final int MAX_SMALL_PART_BYTES = 2 << 10;
-
     private static final long MAX_UNCOMMITTED_BYTES = 1 << 20;
 
     /** The leaders in three regions can each have two such parts in flight, and a log stores each part twice. */

@@ -507,7 +507,11 @@ public final class OwnedCustomer implements AdmissionContext, ExpiryContext {
             customers.getStore().setReadLimit(0);
             Slice extended = isRestoreStep
                     ? RestoreStepWriter.addRestoreStep(
-                            this, encodedChange, readLastCommitTime(), journalRetentionSeconds)
+                            getPlacement(),
+                            this::getLatestRecord,
+                            encodedChange,
+                            readLastCommitTime(),
+                            journalRetentionSeconds)
                     : encodedChange;
             if (extended != null && needsReplacedRecords) {
                 extended = Objects.requireNonNullElse(
@@ -517,7 +521,7 @@ public final class OwnedCustomer implements AdmissionContext, ExpiryContext {
             }
             // Full disks admit a resolve or an expiry only for its own size, so the backup gets a gap instead.
             if (extended == null
-                    || (extended.getLength() - encodedChange.getLength() > LargePartLimiter.MAX_SMALL_PART_BYTES
+                    || (extended.getLength() - encodedChange.getLength() > ChangeSizes.MAX_SMALL_PART_BYTES
                             && !admitsContents())) {
                 extended = encodedChange;
             }

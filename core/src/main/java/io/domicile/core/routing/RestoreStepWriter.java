@@ -1,5 +1,6 @@
 package io.domicile.core.routing;
 
+import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.state.Customers;
 import io.domicile.core.state.ReplacedRecordWriter;
@@ -14,6 +15,7 @@ import io.domicile.protocol.wire.RestoreStep;
 import io.domicile.protocol.wire.StoredRecord;
 import io.domicile.storage.DamagedCustomerException;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Adds a {@link RestoreStep} to each change of a restore that refuses its customer meanwhile. A backup needs a snapshot if one is missing. */
@@ -35,12 +37,16 @@ final class RestoreStepWriter {
      * lacks its step, or if the restore is too large.
      */
     static @Nullable Slice addRestoreStep(
-            OwnedCustomer customer, Slice encodedChange, long previousTime, int retentionSeconds) {
+            Placement placement,
+            Function<ByteString, @Nullable StoredRecord> recordReader,
+            Slice encodedChange,
+            long previousTime,
+            int retentionSeconds) {
         ChangeView change = new ChangeView().wrap(encodedChange);
         long commitTime = change.getHeader().getCommitTime();
-        RestoreStep previous = Customers.isServed(customer.getPlacement())
+        RestoreStep previous = Customers.isServed(placement)
                 ? RestoreStep.newBuilder().setStartTime(commitTime).build()
-                : findStep(customer, previousTime);
+                : findStep(recordReader, previousTime);
         // The step repeats at most the bytes of its change.
         long totalBytes = previous == null ? 0 : previous.getTotalBytes() + encodedChange.getLength();
         if (previous == null || 2 * totalBytes > Limits.MAX_TRANSACTION_BYTES) {
@@ -62,9 +68,10 @@ final class RestoreStepWriter {
                 retentionSeconds);
     }
 
-    private static @Nullable RestoreStep findStep(OwnedCustomer customer, long commitTime) {
+    private static @Nullable RestoreStep findStep(
+            Function<ByteString, @Nullable StoredRecord> recordReader, long commitTime) {
         try {
-            StoredRecord record = customer.getLatestRecord(SystemKeys.forRestoreStep(commitTime));
+            StoredRecord record = recordReader.apply(SystemKeys.forRestoreStep(commitTime));
             return record == null ? null : Slice.copyOf(record.getValue()).parseMessage(RestoreStep.parser());
         } catch (DamagedCustomerException _) {
             return null;

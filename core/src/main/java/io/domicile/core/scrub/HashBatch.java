@@ -64,7 +64,8 @@ final class HashBatch {
             throw new IllegalStateException("the JDK lacks SHA-256", e);
         }
         hashes = IntStream.range(0, request.getCustomersCount())
-                .mapToObj(index -> customers.openContentHash(
+                .mapToObj(index -> ContentHash.openContentHash(
+                        customers,
                         Positions.getDigest(request.getCustomers(index)),
                         this::hashRecord,
                         request.getHorizonsMillis(index)))

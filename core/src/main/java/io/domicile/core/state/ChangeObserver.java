@@ -9,4 +9,9 @@ interface ChangeObserver {
 
     /** Drops all contents. It is also called when the customer's records are replaced. */
     void close();
+
+    /** Returns whether the customer's writes must be refused until the observer has caught up. */
+    default boolean isFull() {
+        return false;
+    }
 }

@@ -8,6 +8,9 @@ import io.domicile.protocol.wire.Move;
 
 /** Keeps changes that the store cannot hold away from it. A committed one would stop every replica at every start. */
 public final class ChangeSizes {
+    /** A transaction part up to this size commits in the log's reserve, so no further space is preallocated for it. */
+    public static final int MAX_SMALL_PART_BYTES = 2 << 10;
+
     private ChangeSizes() {}
 
     public static boolean isStorable(ChangeView change) {

@@ -35,11 +35,17 @@ public final class ContentHash implements ChangeObserver {
     private boolean scanned;
     private boolean open = true;
 
-    ContentHash(Customers customers, Digest digest, ToLongFunction<StoredRecord> recordHasher, long horizonMillis) {
+    private ContentHash(
+            Customers customers, Digest digest, ToLongFunction<StoredRecord> recordHasher, long horizonMillis) {
         this.customers = customers;
         this.digest = digest;
         this.recordHasher = recordHasher;
         this.horizonMillis = horizonMillis;
+    }
+
+    public static ContentHash openContentHash(
+            Customers customers, Digest digest, ToLongFunction<StoredRecord> recordHasher, long horizonMillis) {
+        return customers.addObserver(digest, new ContentHash(customers, digest, recordHasher, horizonMillis));
     }
 
     public Digest getDigest() {

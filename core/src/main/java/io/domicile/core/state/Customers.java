@@ -6,7 +6,6 @@ import io.domicile.core.runtime.HybridClock;
 import io.domicile.core.runtime.SteadyClock;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.Digest;
-import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.HeaderView;
@@ -29,7 +28,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Predicate;
-import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -70,7 +68,7 @@ public final class Customers {
     private final Map<Digest, Damage> damages = new HashMap<>();
     private final Map<Digest, OpenImport> imports = new HashMap<>();
 
-    private final Map<Digest, RecordRewrite> rewrites = new HashMap<>();
+    private final Map<Digest, PendingRewrite> rewrites = new HashMap<>();
     private final SequencedSet<Digest> timerRepairRequests = new LinkedHashSet<>();
     private final HeaderView storedHeader = new HeaderView();
     private long retainedBytes;
@@ -107,9 +105,8 @@ public final class Customers {
         return HeaderView.isResident(placement);
     }
 
-    /** Returns whether the customer is resident, and its header has no quarantine mark. */
     public static boolean isServed(Placement placement) {
-        return isResident(placement) && !Quarantine.isQuarantined(placement);
+        return HeaderView.isServed(placement);
     }
 
     /** Returns whether {@code record} has expired by the customer's watermark. */
@@ -288,20 +285,10 @@ public final class Customers {
         return Deadlines.selectEarlier(Deadlines.decodeFirstDeadline(header.getFirstDeadlineMillis()), journalMillis);
     }
 
-    /** Without a {@code base}, the export reads every record. */
-    public Export openExport(Digest digest, Export.@Nullable Base base) {
-        return addObserver(digest, new Export(this, digest, base));
-    }
-
-    public ContentHash openContentHash(Digest digest, ToLongFunction<StoredRecord> recordHasher, long horizonMillis) {
-        return addObserver(digest, new ContentHash(this, digest, recordHasher, horizonMillis));
-    }
-
-    /** See {@link Export#isFull}. */
+    /** See {@link ChangeObserver#isFull}. */
     public boolean hasFullExport(long digestHigh, long digestLow) {
         return observedCounts.containsKey(digestLow)
-                && listObservers(new Digest(digestHigh, digestLow)).stream()
-                        .anyMatch(observer -> observer instanceof Export export && export.isFull());
+                && listObservers(new Digest(digestHigh, digestLow)).stream().anyMatch(ChangeObserver::isFull);
     }
 
     void removeObserver(Digest digest, ChangeObserver observer) {
@@ -314,25 +301,23 @@ public final class Customers {
         }
     }
 
-    public RecordRewrite openRewrite(Digest digest, int generation) {
-        RecordRewrite rewrite = addObserver(digest, new RecordRewrite(this, digest, generation));
-        rewrites.put(digest, rewrite);
+    <T extends PendingRewrite> T addRewrite(Digest digest, T rewrite) {
+        rewrites.put(digest, addObserver(digest, rewrite));
         return rewrite;
     }
 
-    @Nullable
-    public RecordRewrite findRewrite(Digest digest) {
+    public @Nullable PendingRewrite findRewrite(Digest digest) {
         return rewrites.get(digest);
     }
 
-    void removeRewrite(Digest digest, RecordRewrite rewrite) {
+    void removeRewrite(Digest digest, PendingRewrite rewrite) {
         rewrites.remove(digest, rewrite);
         removeObserver(digest, rewrite);
     }
 
     /** The store allows one import per customer. */
     private boolean isRewriting(Digest digest) {
-        RecordRewrite rewrite = rewrites.get(digest);
+        PendingRewrite rewrite = rewrites.get(digest);
         return rewrite != null && rewrite.hasStarted();
     }
 
@@ -525,7 +510,7 @@ public final class Customers {
         return storedHeader;
     }
 
-    private <T extends ChangeObserver> T addObserver(Digest digest, T observer) {
+    <T extends ChangeObserver> T addObserver(Digest digest, T observer) {
         if (!observers.containsKey(digest)) {
             observedCounts.addTo(digest.low(), 1);
         }

@@ -11,7 +11,6 @@ import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Change;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Move;
-import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.QuarantineReason;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -48,7 +47,7 @@ public final class DeferredCutovers {
                 // A leader proposes nothing for a customer until the last change of its placement is committed.
                 indexesByDigest.remove(change.getDigest());
                 if (change.isClear()
-                        && isCutover(change.getHeader().toMessage())
+                        && Moves.isCutover(change.getHeader().toMessage())
                         && (defersErasures || !change.getHeader().getPlacement().getErased())) {
                     indexesByDigest.put(change.getDigest(), index);
                 }
@@ -63,13 +62,9 @@ public final class DeferredCutovers {
         }
     }
 
-    static boolean isDeferred(ChangeView change) {
-        return change.isScrubbed() && isCutover(change.getHeader().toMessage());
-    }
-
     /** If {@code superseded} is a deferred cutover, records that in the move or the quarantine of {@code header}. */
     static void markMove(CustomerHeader.Builder header, Change superseded) {
-        if (!isDeferred(ChangeView.copyOf(superseded))) {
+        if (!Moves.isDeferredCutover(ChangeView.copyOf(superseded))) {
             return;
         }
         if (superseded.getHeader().getPlacement().getErased() && Customers.isResident(header.getPlacement())) {
@@ -80,16 +75,5 @@ public final class DeferredCutovers {
                 move.setDecisionSequence(superseded.getHeader().getSequence());
             }
         }
-    }
-
-    /** Returns false for a commit that a recovery has decided, and for the grant of a claim, which removes no records. */
-    private static boolean isCutover(CustomerHeader header) {
-        Move move = Moves.find(header.getPlacement(), header.getGeneration());
-        return move != null
-                && move.getState() == MoveState.MOVE_STATE_ERASING
-                && move.getDecisionSequence() == header.getSequence()
-                && move.getIncarnation() == 0
-                && !move.getGrantsClaim()
-                && !move.getPurge();
     }
 }

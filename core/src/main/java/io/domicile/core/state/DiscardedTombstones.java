@@ -1,5 +1,6 @@
 package io.domicile.core.state;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.raft.RaftGroup;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.codec.Slice;
@@ -47,7 +48,7 @@ public final class DiscardedTombstones {
     private void collectTombstones(RaftGroup group, long firstIndex) {
         for (long index = firstIndex; index <= group.getLastIndex(); index++) {
             entry.wrap(group.readEntry(index, entryBytes));
-            if (entry.hasChange() && (entry.getChange().isClear() || DeferredCutovers.isDeferred(entry.getChange()))) {
+            if (entry.hasChange() && (entry.getChange().isClear() || Moves.isDeferredCutover(entry.getChange()))) {
                 tombstones.put(
                         entry.getChange().getDigest(),
                         new Tombstone(index, entry.getChange().getHeader().toMessage()));

@@ -65,11 +65,16 @@ public final class Export implements ChangeObserver {
 
     private boolean open = true;
 
-    Export(Customers customers, Digest digest, @Nullable Base base) {
+    private Export(Customers customers, Digest digest, @Nullable Base base) {
         this.customers = customers;
         this.digest = digest;
         this.base = base;
         scansDelta = base != null;
+    }
+
+    /** Without a {@code base}, the export reads every record. */
+    public static Export openExport(Customers customers, Digest digest, @Nullable Base base) {
+        return customers.addObserver(digest, new Export(customers, digest, base));
     }
 
     /** Restricts the export to the keys of users. The call precedes the first read. */
@@ -103,6 +108,7 @@ public final class Export implements ChangeObserver {
     }
 
     /** Returns whether the customer's writes must be refused until changed keys have been read. */
+    @Override
     public boolean isFull() {
         return memoryBytes >= maxMemoryBytes;
     }

@@ -97,7 +97,7 @@ public final class GapRepair {
     /** Such a cutover directly follows {@code previous}, so no change is lost between them. */
     private static boolean holdsOnlyDeferredCutover(CustomerHeader previous, SequencedCollection<Held> held) {
         return held.getFirst().getPreviousSequence() == previous.getSequence()
-                && held.stream().allMatch(each -> DeferredCutovers.isDeferred(ChangeView.copyOf(each.change())));
+                && held.stream().allMatch(each -> Moves.isDeferredCutover(ChangeView.copyOf(each.change())));
     }
 
     /** The erasure has removed the records, because its disk lacked the change that disproves it. */

@@ -23,7 +23,7 @@ final class JournalWriter {
     /** Returns {@code change}, whose header has a placement, with its journal record. It is valid until {@link #clear}. */
     ChangeView addRecord(HeaderView previous, ChangeView change) {
         HeaderView header = change.getHeader();
-        if (!Customers.isServed(header.getPlacement())) {
+        if (!HeaderView.isServed(header.getPlacement())) {
             return change;
         }
         encodeValue(previous, change);
@@ -62,7 +62,7 @@ final class JournalWriter {
     static boolean isReplacement(HeaderView previous, ChangeView change) {
         return change.isClear()
                 || change.rewritesRecords()
-                || (previous.getSequence() != 0 && !Customers.isServed(previous.getPlacement()));
+                || (previous.getSequence() != 0 && !HeaderView.isServed(previous.getPlacement()));
     }
 
     /** Zeroes or drops the contents of the last change. */

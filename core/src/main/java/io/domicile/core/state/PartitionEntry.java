@@ -3,6 +3,7 @@ package io.domicile.core.state;
 import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
 import static io.domicile.protocol.codec.ProtoReader.VARINT;
 
+import io.domicile.core.customer.Moves;
 import io.domicile.core.raft.LogEntry;
 import io.domicile.protocol.codec.ChangeView;
 import io.domicile.protocol.codec.MalformedMessageException;
@@ -146,7 +147,7 @@ public final class PartitionEntry implements LogEntry {
 
     @Override
     public boolean isReplacement() {
-        return hasChange && DeferredCutovers.isDeferred(change);
+        return hasChange && Moves.isDeferredCutover(change);
     }
 
     /** Returns the low half of the customer's digest. */

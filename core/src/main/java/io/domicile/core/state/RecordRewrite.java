@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * One replica's copy of a customer's live records into the generation of a purge. The result depends only on the records, so all
  * replicas get the same one, and no log or frame carries it. The commit of the purge and all later changes are held meanwhile.
  */
-public final class RecordRewrite implements ChangeObserver {
+public final class RecordRewrite implements PendingRewrite {
     private static final Pattern SUM = Pattern.compile("-?[0-9]{0,19}");
 
     private static final ByteString PURGED_RESPONSE = Response.newBuilder()
@@ -49,20 +49,26 @@ public final class RecordRewrite implements ChangeObserver {
 
     private boolean isOpen = true;
 
-    RecordRewrite(Customers customers, Digest digest, int generation) {
+    private RecordRewrite(Customers customers, Digest digest, int generation) {
         this.customers = customers;
         this.digest = digest;
         this.generation = generation;
+    }
+
+    public static RecordRewrite openRewrite(Customers customers, Digest digest, int generation) {
+        return customers.addRewrite(digest, new RecordRewrite(customers, digest, generation));
     }
 
     public boolean isOpen() {
         return isOpen;
     }
 
+    @Override
     public boolean hasStarted() {
         return target != null;
     }
 
+    @Override
     public boolean isComplete() {
         return nextKey == null;
     }
@@ -94,8 +100,8 @@ public final class RecordRewrite implements ChangeObserver {
         return slice.nextKey();
     }
 
-    /** Ends a rewrite that {@link #isComplete}, and returns its import. */
-    RecordStore.Import takeImport() {
+    @Override
+    public RecordStore.Import takeImport() {
         RecordStore.Import records = Objects.requireNonNull(target);
         target = null;
         close();

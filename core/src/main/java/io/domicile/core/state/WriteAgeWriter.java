@@ -25,7 +25,7 @@ public final class WriteAgeWriter {
     /** Returns whether {@code change}, which follows a header with {@code previousPlacement}, needs {@link #addWriteAge}. */
     public boolean needsWriteAge(ChangeView change, Placement previousPlacement) {
         HeaderView header = change.getHeader();
-        boolean isResident = Customers.isResident(header.hasPlacement() ? header.getPlacement() : previousPlacement);
+        boolean isResident = HeaderView.isResident(header.hasPlacement() ? header.getPlacement() : previousPlacement);
         return !(isResident && changesUserRecords(change)) && isLevelActive.getAsBoolean();
     }
 

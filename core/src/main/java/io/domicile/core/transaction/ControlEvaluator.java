@@ -7,12 +7,12 @@ import io.domicile.core.command.Evaluation;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.customer.ResultKeys;
 import io.domicile.core.customer.SystemKeys;
-import io.domicile.core.routing.LargePartLimiter;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.state.ChangeSizes;
 import io.domicile.core.state.Customers;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.FeatureSet;
@@ -208,7 +208,7 @@ public final class ControlEvaluator implements CommandEvaluator {
         boolean needsPart = isCommitted && Customers.isResident(customer.getPlacement());
         if (needsPart && customer.readLatestRecord(intentKey, record)) {
             // A large part from before feature level 2 must not use the log's reserve, which revocations need too.
-            if (record.getValue().getLength() > LargePartLimiter.MAX_SMALL_PART_BYTES
+            if (record.getValue().getLength() > ChangeSizes.MAX_SMALL_PART_BYTES
                     && work.getIntent().getReservedBytes() == 0
                     && !customer.admitsChange(LogPriority.ADMITTED_CHANGE)) {
                 return evaluation.reply(createLogRefusal());

@@ -1,11 +1,11 @@
 package io.domicile.core.transaction;
 
-import io.domicile.core.routing.LargePartLimiter;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.Counters;
 import io.domicile.core.runtime.Incarnations;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.state.ChangeSizes;
 import io.domicile.protocol.Deadlines;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.codec.HeaderView;
@@ -139,7 +139,7 @@ public final class PartExecutor {
 
     /** Makes every replica preallocate log space for the commit of the intent in {@code header}, if its mutations are large. */
     public void reserveLogSpace(OwnedCustomer customer, HeaderView header) {
-        if (intentWriter.getLength() > LargePartLimiter.MAX_SMALL_PART_BYTES
+        if (intentWriter.getLength() > ChangeSizes.MAX_SMALL_PART_BYTES
                 && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
             Work.Builder work = Works.getWork(header).toBuilder();
             work.getIntentBuilder().setReservedBytes(intentWriter.getLength());

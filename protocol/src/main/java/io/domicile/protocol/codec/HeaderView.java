@@ -4,6 +4,7 @@ import static io.domicile.protocol.codec.ProtoReader.FIXED64;
 import static io.domicile.protocol.codec.ProtoReader.LENGTH_DELIMITED;
 import static io.domicile.protocol.codec.ProtoReader.VARINT;
 
+import io.domicile.protocol.Quarantine;
 import io.domicile.protocol.wire.CustomerHeader;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.Residence;
@@ -147,6 +148,11 @@ public final class HeaderView {
     public static boolean isResident(Placement placement) {
         Residence residence = placement.getResidence();
         return residence == Residence.RESIDENCE_RESIDENT || residence == Residence.RESIDENCE_FROZEN;
+    }
+
+    /** Returns whether the customer is resident, and its header has no quarantine mark. */
+    public static boolean isServed(Placement placement) {
+        return isResident(placement) && !Quarantine.isQuarantined(placement);
     }
 
     public boolean hasPlacement() {
