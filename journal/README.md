@@ -7,6 +7,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Decisions in the protocol core](core-protocol.md)
 - [A boundary around Raft](raft-boundary.md)
 - [One path into the store](partition-applier.md)
+- [One path for all commands](command-path.md)
 - [Hybrid time](hybrid-time.md)
 - [Expiry of stored results across clocks](result-expiry.md)
 - [Late placement commands](late-commands.md)
