@@ -41,7 +41,7 @@ class ForkedHistoryTest {
                         new Edit(COPY, "undoneAttempt > resolved.getUndoneAttempt()", "false"),
                         ForkedHistoryScenario.SERVES_DEPARTED),
                 arguments(
-                        new Edit("core.command.CommandAdmission", "scan.getAllowsGap()", "true"),
+                        new Edit("core.command.CommandAdmission", "QUARANTINED.getMask()", "0"),
                         "serves quarantined customer"),
                 arguments(
                         new Edit(
