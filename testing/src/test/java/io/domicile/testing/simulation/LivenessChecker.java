@@ -296,7 +296,9 @@ final class LivenessChecker {
                 }
                 if (header != null
                         && header.getHasUnfinishedMoves()
-                        && !(awaitsBackup && tracker.mayAwaitBackupAbroad(jurisdiction))) {
+                        && !(awaitsBackup
+                                && (tracker.mayAwaitBackupAbroad(jurisdiction)
+                                        || tracker.mayAwaitPurgeSnapshot(jurisdiction)))) {
                     return customer + " has an unfinished move in " + Scenario.JURISDICTIONS.get(jurisdiction);
                 }
             }

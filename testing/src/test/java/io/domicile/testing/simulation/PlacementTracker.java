@@ -116,6 +116,16 @@ final class PlacementTracker {
                 && header.getPlacement().getMovesList().stream().anyMatch(Moves::mayAwaitDestinationBackup);
     }
 
+    /** Returns whether a purge in {@code jurisdiction} is in the state in which its agents keep the history until they have a new snapshot. */
+    boolean mayAwaitPurgeSnapshot(int jurisdiction) {
+        CustomerHeader header = getLatestHeader(jurisdiction);
+        return header != null
+                && header.getPlacement().getMovesList().stream()
+                        .anyMatch(move -> move.getPurge()
+                                && move.getState() == MoveState.MOVE_STATE_ERASING
+                                && !move.hasReceipt());
+    }
+
     Collection<TrackedMove> getMoves() {
         return movesByAttempt.values();
     }
