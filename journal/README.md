@@ -54,6 +54,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [Merges and rebuilds](merges-and-rebuilds.md)
 - [A second failure during a catch-up](second-failure.md)
 - [Slow nodes](slow-nodes.md)
+- [Leaders follow load](leader-placement.md)
 - [Spreading maps, and restarting nodes unnoticed](maps-and-restarts.md)
 - [Disk identity and witnesses](disk-identity.md)
 - [The restart of a jurisdiction](restart.md)

@@ -125,6 +125,8 @@ requests in progress ended after 0.55 to 0.70 s, and later ones got 503 in 25 ms
 
 ## The rules as built
 
+These are the rules of 0.5.0. [One controller](leader-placement.md) has replaced them.
+
 A shard whose unsaved changes have made it refuse writes for 2 s in total hands its groups over, if both other voters are healthy and
 have stayed below two checkpoint sizes for 30 s. Under general overload they have not. It takes its groups back 10 s after its own
 unsaved changes have fallen below that size.

@@ -5,7 +5,7 @@ showed no problem. One that was paused for 1 s in every 3 lost its groups in eac
 
 ## Leaderships
 
-[The rule](../docs/architecture.md#slow-shards) reuses the handover and the postponement of slow checkpoints.
+The rule, which is now part of [one controller](leader-placement.md), reuses the handover and the postponement of slow checkpoints.
 
 | Choice | Reason |
 |---|---|

@@ -11,8 +11,6 @@ public interface HostedGroups {
     /** Returns the groups that are not suspended. Later changes do not affect the list. */
     List<RaftGroup> getActiveGroups();
 
-    int getSuspendedLeaderCount();
-
     /** Returns a number that changes whenever a group is added or removed, or the map may list other replicas. */
     long getLayoutVersion();
 

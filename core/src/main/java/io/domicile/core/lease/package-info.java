@@ -1,4 +1,4 @@
-/** Heartbeats between shard pairs, which carry the leases of all their groups. */
+/** Heartbeats between shard pairs, which carry the leases of all their groups, and the load by which leaders are placed. */
 @NullMarked
 package io.domicile.core.lease;
 

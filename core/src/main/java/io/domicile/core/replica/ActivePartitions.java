@@ -3,31 +3,20 @@ package io.domicile.core.replica;
 import io.domicile.core.raft.RaftGroup;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Divides a shard's partitions into the active ones, which ticks and heartbeats visit, and the suspended ones. */
 final class ActivePartitions {
-    /** What suspended groups contribute to sums over the shard. */
-    record Totals(int leaderCount, long diskBacklogBytes) {
-        static final Totals ZERO = new Totals(0, 0);
-
-        Totals addMultiple(Totals other, int factor) {
-            return new Totals(
-                    leaderCount + factor * other.leaderCount, diskBacklogBytes + factor * other.diskBacklogBytes);
-        }
-    }
-
     private record Snapshot(List<Partition> partitions, List<RaftGroup> groups) {}
 
     private final SortedSet<Partition> active = new TreeSet<>(Comparator.comparingInt(Partition::getIndex));
-    private final SequencedMap<Partition, Totals> suspended = new LinkedHashMap<>();
-    private Totals suspendedTotals = Totals.ZERO;
+    private final SequencedSet<Partition> suspended = new LinkedHashSet<>();
+    private long suspendedBacklogBytes;
     private @Nullable Snapshot snapshot;
 
     /** Returns the active partitions in index order. Later changes do not affect the list. */
@@ -39,19 +28,19 @@ final class ActivePartitions {
         return getSnapshot().groups;
     }
 
-    Totals getSuspendedTotals() {
-        return suspendedTotals;
+    /** Returns the size of the backlogs on disk of the suspended partitions. */
+    long getSuspendedBacklogBytes() {
+        return suspendedBacklogBytes;
     }
 
     /** Returns the suspended partitions in turn, or null if there is none. */
     @Nullable
     Partition selectNextSuspended() {
-        Map.Entry<Partition, Totals> first = suspended.firstEntry();
-        if (first == null) {
+        if (suspended.isEmpty()) {
             return null;
         }
-        suspended.putLast(first.getKey(), first.getValue());
-        return first.getKey();
+        suspended.addLast(suspended.getFirst());
+        return suspended.getLast();
     }
 
     void addPartition(Partition partition) {
@@ -67,21 +56,21 @@ final class ActivePartitions {
 
     /** Suspends {@code partition} until its next {@link Partition#wake}. */
     void suspendPartition(Partition partition) {
-        Totals totals = computeTotals(partition);
+        long backlogBytes = partition.getGroups().stream().mapToLong(group -> group.getCompactor().getDiskBacklogBytes()).sum();
         active.remove(partition);
         snapshot = null;
-        suspended.put(partition, totals);
-        suspendedTotals = suspendedTotals.addMultiple(totals, 1);
+        suspended.add(partition);
+        suspendedBacklogBytes += backlogBytes;
         partition.suspend(() -> {
             suspended.remove(partition);
-            suspendedTotals = suspendedTotals.addMultiple(totals, -1);
+            suspendedBacklogBytes -= backlogBytes;
             addPartition(partition);
         });
     }
 
     void wakeAll() {
         while (!suspended.isEmpty()) {
-            suspended.firstEntry().getKey().wake();
+            suspended.getFirst().wake();
         }
     }
 
@@ -92,17 +81,5 @@ final class ActivePartitions {
             snapshot = new Snapshot(List.copyOf(active), groups);
         }
         return snapshot;
-    }
-
-    private static Totals computeTotals(Partition partition) {
-        Totals totals = Totals.ZERO;
-        for (RaftGroup group : partition.getGroups()) {
-            totals = totals.addMultiple(
-                    new Totals(
-                            group.getLeader() != null ? 1 : 0,
-                            group.getCompactor().getDiskBacklogBytes()),
-                    1);
-        }
-        return totals;
     }
 }

@@ -140,7 +140,7 @@ public final class LogRetention {
     /** Reduces each group to its share of the memory, and returns the size of the backlogs' other entries. */
     public long compactLogs() {
         long shareBytes = computeShareBytes();
-        long diskBacklogBytes = partitions.getActivity().getSuspendedTotals().diskBacklogBytes();
+        long diskBacklogBytes = partitions.getActivity().getSuspendedBacklogBytes();
         boolean hasReleasedRecords = false;
         laggingGroupCount = 0;
         for (RaftGroup group : partitions.getActiveGroups()) {

@@ -63,11 +63,6 @@ public final class Partitions implements HostedGroups {
     }
 
     @Override
-    public int getSuspendedLeaderCount() {
-        return activity.getSuspendedTotals().leaderCount();
-    }
-
-    @Override
     public long getLayoutVersion() {
         return layoutVersion;
     }

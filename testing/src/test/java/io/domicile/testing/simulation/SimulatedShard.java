@@ -41,6 +41,9 @@ import java.util.function.Consumer;
 /** The host of one production shard, from the start of its process to the end. */
 final class SimulatedShard implements Network {
     private static final long CYCLE_NANOS = 500_000;
+    private static final int MIN_OVERLOAD_PERCENT = 80;
+    private static final long OVERLOAD_MILLIS = 1_200;
+    private static final long OVERLOAD_DELAY_MILLIS = 50;
 
     /** Sees each frame as it is delivered. */
     interface FrameListener {
@@ -155,9 +158,19 @@ final class SimulatedShard implements Network {
     void start(DiskListener listener) {
         execute(() -> shard.start(listener));
         if (node.shardSettings.busyRequestRate() == 0) {
-            setUtilization(random.nextInt(30, 101));
+            simulateLoad(random.nextInt(30, 101));
         }
         environment.events.scheduleNanos(random.nextLong(Shard.TICK_MILLIS * EventQueue.NANOS_PER_MILLI), tickEvent);
+    }
+
+    /** A shard from 80% on also has a queue once, which makes it hand groups over between the other faults. */
+    private void simulateLoad(int percent) {
+        setUtilization(percent);
+        if (percent >= MIN_OVERLOAD_PERCENT) {
+            long startMillis = (percent - MIN_OVERLOAD_PERCENT + 1L) * OVERLOAD_MILLIS / 2;
+            environment.events.scheduleMillis(startMillis, () -> setLoad(100, OVERLOAD_DELAY_MILLIS));
+            environment.events.scheduleMillis(startMillis + OVERLOAD_MILLIS, () -> setUtilization(percent));
+        }
     }
 
     void stop() {
