@@ -15,6 +15,7 @@ import io.domicile.core.raft.RaftGroup;
 import io.domicile.core.replica.Partition;
 import io.domicile.core.runtime.Counter;
 import io.domicile.core.runtime.TimeExchange;
+import io.domicile.core.runtime.WorkClass;
 import io.domicile.core.transaction.DueCustomerFinder;
 import io.domicile.core.transaction.WorkAgent;
 import io.domicile.protocol.MapRanges;
@@ -176,6 +177,7 @@ public final class Shard {
         components.counters.count(
                 Counter.DISK_STALLS, components.durability.areLoadsStalled() && !wereLoadsStalled ? 1 : 0);
         components.heartbeats.recordTick();
+        components.loopScheduler.setDebt(WorkClass.BACKLOG, components.heartbeats.computeBacklogDebt());
         components.loopScheduler.tick();
         components.health.sampleLoad(components.clock.getNowMillis(), components.counters.getCount(Counter.REQUESTS));
         components.health.sampleUnsavedChanges(components.clock.getNowMillis(), TICK_MILLIS);

@@ -194,6 +194,11 @@ public final class Heartbeats {
         isolated = silentTickCount == ISOLATION_TICK_COUNT;
     }
 
+    /** Returns the debt of {@link io.domicile.core.runtime.WorkClass#BACKLOG} at the shard's present load. */
+    public double computeBacklogDebt() {
+        return controller.computeBacklogDebt();
+    }
+
     public void setWarmingUp(boolean warmingUp) {
         readiness.setHostWarmingUp(warmingUp);
     }

@@ -112,6 +112,10 @@ final class LeaderController {
         monitor.recordTick(readiness.isNewProcess());
     }
 
+    double computeBacklogDebt() {
+        return monitor.computeBacklogDebt();
+    }
+
     void writeLoad(HeartbeatReply.Builder reply) {
         monitor.writeLoad(reply);
     }

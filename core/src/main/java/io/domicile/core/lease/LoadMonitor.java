@@ -16,6 +16,12 @@ import org.slf4j.LoggerFactory;
 final class LoadMonitor {
     private static final Logger LOG = LoggerFactory.getLogger(LoadMonitor.class);
 
+    // Between these utilizations, requests and backlogs together take 85% of the loop.
+    private static final double MIN_DEBT_PERCENT = 75;
+    private static final double MAX_DEBT_PERCENT = 35;
+
+    private static final long OVERLOAD_HYSTERESIS_MILLIS = 500;
+
     private final LocalShard localShard;
     private final LocalClock clock;
     private final Counters counters;
@@ -72,6 +78,16 @@ final class LoadMonitor {
 
     long getQueuedMillis() {
         return queue.getQueuedMillis();
+    }
+
+    /**
+     * Returns the urgency of backlogs, from 0 to 1. They take the loop's spare time. They also precede a queue that no handover has
+     * ended, because only the replica that receives them can relieve this shard.
+     */
+    double computeBacklogDebt() {
+        return getQueuedMillis() >= QueueMeter.MAX_QUEUED_MILLIS - OVERLOAD_HYSTERESIS_MILLIS
+                ? 1
+                : Math.clamp((MIN_DEBT_PERCENT - health.getUtilizationPercent()) / (MIN_DEBT_PERCENT - MAX_DEBT_PERCENT), 0, 1);
     }
 
     boolean hasSlowLoop() {

@@ -8,7 +8,7 @@ final class QueueMeter {
     /** One pause of the process counts for at most this long, since another leader would not have avoided it. */
     private static final long MAX_COUNTED_MILLIS = 100;
 
-    private static final long MAX_QUEUED_MILLIS = 1_200;
+    static final long MAX_QUEUED_MILLIS = 3_000;
 
     /** Time without a queue cancels this multiple of time with one. */
     private static final int DRAIN_FACTOR = 2;

@@ -77,7 +77,7 @@ final class BacklogScan {
         this.clock = clock;
         this.counters = counters;
         this.log = log;
-        task = scheduler.createTask(WorkClass.CATCH_UP, this::runStep);
+        task = scheduler.createTask(WorkClass.BACKLOG, this::runStep);
         lastBatchMillis = clock.getNowMillis();
     }
 
@@ -144,7 +144,7 @@ final class BacklogScan {
             }
         }
         targetsByKey.values().removeIf(target -> target.buffer.isClosed());
-        task.setWorkClass(isPaced ? WorkClass.CATCH_UP : WorkClass.QUORUM_RECOVERY);
+        task.setWorkClass(isPaced ? WorkClass.BACKLOG : WorkClass.QUORUM_RECOVERY);
         if (bufferedBytes >= (long) BUFFERED_CHUNKS * settings.chunkBytes()) {
             task.wakeTaskAt(clock.getNowMillis() + 1);
         } else if (!targetsByKey.isEmpty()) {

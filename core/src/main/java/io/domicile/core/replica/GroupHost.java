@@ -56,7 +56,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
             PartitionListener listener,
             Partitions partitions,
             LoopScheduler loopScheduler) {
-        backlogTask = loopScheduler.createTask(WorkClass.CATCH_UP, this::runBacklogSlice);
+        backlogTask = loopScheduler.createTask(WorkClass.BACKLOG, this::runBacklogSlice);
         this.localShard = localShard;
         this.counters = counters;
         this.health = health;
@@ -90,7 +90,7 @@ final class GroupHost implements StateMachine, LocalNode, HolderAdmission, RaftL
     @Override
     public void requestBacklogSlices() {
         boolean blocksCommits = getGroup().getLeader() != null && getGroup().hasBacklog();
-        backlogTask.setWorkClass(blocksCommits ? WorkClass.QUORUM_RECOVERY : WorkClass.CATCH_UP);
+        backlogTask.setWorkClass(blocksCommits ? WorkClass.QUORUM_RECOVERY : WorkClass.BACKLOG);
         backlogTask.wakeTask();
     }
 

@@ -19,7 +19,10 @@ public enum WorkClass {
     /** The loop's part of checkpoints, purges and cleaning. */
     STORE_MAINTENANCE(0.08),
 
-    /** Catch-up and rebuilds of a replica that no quorum needs. */
+    /** The missed log entries of a replica that no quorum needs. The shard raises this share by its load. */
+    BACKLOG(0.1),
+
+    /** Merges and rebuilds of such a replica. */
     CATCH_UP(0.1),
 
     /** The scan for a partition's non-residents, during which clients send probes. */
