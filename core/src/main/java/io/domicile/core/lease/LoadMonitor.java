@@ -87,7 +87,10 @@ final class LoadMonitor {
     double computeBacklogDebt() {
         return getQueuedMillis() >= QueueMeter.MAX_QUEUED_MILLIS - OVERLOAD_HYSTERESIS_MILLIS
                 ? 1
-                : Math.clamp((MIN_DEBT_PERCENT - health.getUtilizationPercent()) / (MIN_DEBT_PERCENT - MAX_DEBT_PERCENT), 0, 1);
+                : Math.clamp(
+                        (MIN_DEBT_PERCENT - health.getUtilizationPercent()) / (MIN_DEBT_PERCENT - MAX_DEBT_PERCENT),
+                        0,
+                        1);
     }
 
     boolean hasSlowLoop() {

@@ -56,7 +56,9 @@ final class ActivePartitions {
 
     /** Suspends {@code partition} until its next {@link Partition#wake}. */
     void suspendPartition(Partition partition) {
-        long backlogBytes = partition.getGroups().stream().mapToLong(group -> group.getCompactor().getDiskBacklogBytes()).sum();
+        long backlogBytes = partition.getGroups().stream()
+                .mapToLong(group -> group.getCompactor().getDiskBacklogBytes())
+                .sum();
         active.remove(partition);
         snapshot = null;
         suspended.add(partition);

@@ -48,7 +48,8 @@ class LeaderPolicyTest {
     void previousReleaseReceivesAGroupByItsUtilizationAlone() {
         addPeer(createLoad(0, 99, 0));
         for (int percent : new int[] {50, 80}) {
-            HeartbeatReply reply = HeartbeatReply.newBuilder().setUtilizationPercent(percent).build();
+            HeartbeatReply reply =
+                    HeartbeatReply.newBuilder().setUtilizationPercent(percent).build();
             addPeer(ShardLoad.fromReply(20, 2, true, reply, ShardLoad.estimateGroupCost(percent, 6, 18)));
 
             assertThat(planTargets(createLoad(LOCAL_ID, 100, 50), 500, List.of(), listOwnGroups(0, 20)))
@@ -122,6 +123,7 @@ class LeaderPolicyTest {
 
     /** A group costs every shard 10%. */
     private static ShardLoad createLoad(int nodeId, int utilizationPercent, long queueDelayMillis) {
-        return new ShardLoad(nodeId, nodeId / 10, true, utilizationPercent, 10, 0, queueDelayMillis, false, false, true);
+        return new ShardLoad(
+                nodeId, nodeId / 10, true, utilizationPercent, 10, 0, queueDelayMillis, false, false, true);
     }
 }
