@@ -24,6 +24,9 @@ final class GroupLoads {
     /** A utilization starts to include a change of the leader after half of this time, and includes all of it after this time. */
     private static final long SHIFT_MILLIS = 900;
 
+    /** Two shards near their capacity would otherwise pass one group back and forth every second. */
+    private static final long DONOR_MILLIS = 3_000;
+
     private static final class Entry {
         int leaderNodeId = NO_NODE;
         int previousNodeId = NO_NODE;
@@ -123,6 +126,14 @@ final class GroupLoads {
     int findPreviousLeader(RaftGroup group) {
         Entry entry = getEntry(group);
         return shiftedEntries.contains(entry) ? entry.previousNodeId : NO_NODE;
+    }
+
+    /** Returns whether {@code nodeId} has just given {@code group}, which is away from its home, to this shard. */
+    boolean isRecentDonor(RaftGroup group, int nodeId) {
+        Entry entry = getEntry(group);
+        return group.getHome() != localShard.getRegion()
+                && entry.previousNodeId == nodeId
+                && clock.getNowMillis() - entry.shiftMillis < DONOR_MILLIS;
     }
 
     boolean hasShifts() {

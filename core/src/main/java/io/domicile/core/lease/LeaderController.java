@@ -198,7 +198,7 @@ final class LeaderController {
         leader.startTransfer(voter.id());
         groupLoads.observeGroup(group);
         nextShedMillis = nowMillis + SHED_STEP_MILLIS;
-        if (handover.reason() == Reason.QUEUE) {
+        if (handover.reason() == Reason.QUEUE || group.getHome() == localShard.getRegion()) {
             if (nowMillis - lastShedMillis >= backoffMillis + RELAPSE_MILLIS
                     && nowMillis - lastReturnMillis >= RELAPSE_MILLIS) {
                 backoffMillis = LeaderPolicy.MIN_BACKOFF_MILLIS;
@@ -310,6 +310,7 @@ final class LeaderController {
                         .map(voter -> peers.get(voter.nodeId()).getNodeId())
                         .toList(),
                 voters.stream()
+                        .filter(voter -> !leader.wasTransferred() || !groupLoads.isRecentDonor(group, voter.nodeId()))
                         .filter(voter -> leader.mayTransferTo(voter.id())
                                 || (skipsClaim && leader.mayTransferUnclaimed(voter.id()) && isProbablyReady(voter)))
                         .map(Replica::nodeId)

@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Decides which groups a shard hands over and takes back. Every result depends only on the arguments. A shard with a queue
+ * Decides which groups a shard hands over and takes back. Every result depends only on the arguments. A shard with a lasting queue
  * never receives a group for its load, so nothing moves under general overload.
  */
 final class LeaderPolicy {
@@ -31,6 +31,16 @@ final class LeaderPolicy {
 
     private static final int MAX_URGENT_TARGET_PERCENT = 90;
 
+    /** From this delay on, or once the shard is overloaded, steps are larger, and any voter with a far shorter delay is a target. */
+    private static final long SEVERE_DELAY_MILLIS = 100;
+
+    private static final int SEVERE_STEP_FACTOR = 2;
+    private static final int SEVERE_DELAY_RATIO = 4;
+    private static final int MAX_SEVERE_TARGET_PERCENT = 105;
+
+    /** Divides a home's backoff if the leader is overloaded, or if an exchange of groups would not raise the home's load. */
+    private static final int RELIEF_BACKOFF_DIVISOR = 4;
+
     /** A home takes a group from a busier leader up to this utilization. */
     private static final int MAX_RETURN_PERCENT = 95;
 
@@ -48,9 +58,9 @@ final class LeaderPolicy {
     private static final double MIN_WEIGHT = 0.1;
 
     /** Utilization overstates the load of a loop that batches, so a home without a queue tries a group after this time. */
-    private static final long PROBE_MILLIS = 4_000;
+    private static final long PROBE_MILLIS = 2_000;
 
-    /** A shard to which a returned group has brought its queue back trusts its utilization for this multiple of its backoff. */
+    /** A shard that has had a queue trusts its utilization for this multiple of its backoff. */
     private static final int PROBE_BACKOFF_FACTOR = 16;
 
     enum Reason {
@@ -121,22 +131,25 @@ final class LeaderPolicy {
     /** Returns whether {@code local} refuses every group of {@code leader}, whatever its own utilization. */
     static boolean defersTo(ShardLoad local, ShardLoad leader) {
         return (local.hasSlowCheckpoints() && !leader.hasSlowCheckpoints())
-                || (local.isSlow() && !leader.isSlow() && !leader.isSaturated());
+                || (local.isSlow() && !leader.isSlow() && !leader.isOverloaded());
     }
 
     private boolean mayReturn(AwayGroup group, ReturnHistory history) {
         ShardLoad leader = getPeer(group.leaderNodeId());
-        if (local.hasQueue()
-                || defersTo(local, leader)
-                || history.sinceShedMillis() < (leader.isOverloaded() ? MIN_BACKOFF_MILLIS : history.backoffMillis())) {
+        long backoffMillis = leader.isOverloaded() || history.leadsForeignGroup()
+                ? Math.max(MIN_BACKOFF_MILLIS, history.backoffMillis() / RELIEF_BACKOFF_DIVISOR)
+                : history.backoffMillis();
+        if (local.hasQueue() || defersTo(local, leader) || history.sinceShedMillis() < backoffMillis) {
             return false;
         }
         double percent = forecast.predictAfterShift(leader, local, group.weight());
-        return percent <= Math.max(MAX_TARGET_PERCENT, Math.min(forecast.predictPercent(leader), MAX_RETURN_PERCENT))
-                || (history.sinceReturnMillis() >= PROBE_MILLIS
-                        && (history.backoffMillis() == MIN_BACKOFF_MILLIS
-                                || history.leadsForeignGroup()
-                                || history.sinceShedMillis() >= PROBE_BACKOFF_FACTOR * history.backoffMillis()));
+        boolean mayProbe = history.sinceShedMillis() >= PROBE_BACKOFF_FACTOR * history.backoffMillis()
+                || history.leadsForeignGroup()
+                || (history.backoffMillis() == MIN_BACKOFF_MILLIS && percent < MAX_SEVERE_TARGET_PERCENT);
+        return percent <= Math.clamp(forecast.predictPercent(leader), MAX_TARGET_PERCENT, MAX_RETURN_PERCENT)
+                || (mayProbe
+                        && !local.isSlow()
+                        && (leader.isOverloaded() || history.sinceReturnMillis() >= PROBE_MILLIS));
     }
 
     private boolean hasReason(Reason reason) {
@@ -151,8 +164,12 @@ final class LeaderPolicy {
 
     /** Prefers a group that is away from its home anyway, then the least busy target, then the heaviest group. */
     private void addHandovers(Reason reason) {
-        int maxCount =
-                reason == Reason.CHECKPOINTS || reason == Reason.TAKEOVER ? Integer.MAX_VALUE : snapshot.stepCount();
+        int maxCount = switch (reason) {
+            case CHECKPOINTS, TAKEOVER -> Integer.MAX_VALUE;
+            case QUEUE ->
+                snapshot.stepCount() * (local.queueDelayMillis() >= SEVERE_DELAY_MILLIS ? SEVERE_STEP_FACTOR : 1);
+            case SLOWNESS, BALANCE -> snapshot.stepCount();
+        };
         ledGroups.sort(Comparator.comparing(this::isAtHome)
                 .thenComparingDouble(this::predictLowestTargetPercent)
                 .thenComparingDouble(group -> -group.weight()));
@@ -174,7 +191,7 @@ final class LeaderPolicy {
         LedGroup group = handover.group();
         ShardLoad target = handover.target();
         boolean relievesLoop = group.weight() >= MIN_WEIGHT && !target.isSlow();
-        boolean staysAway = !isAtHome(group) && target.region() != group.id().home();
+        boolean isTargetAway = target.region() != group.id().home();
         boolean hasAllVoters = streamPeers(group.voterNodeIds()).allMatch(ShardLoad::isHealthy);
         double gainPercent = forecast.predictPercent(local) - handover.predictedPercent();
         return switch (handover.reason()) {
@@ -183,17 +200,11 @@ final class LeaderPolicy {
                 hasAllVoters && streamPeers(group.voterNodeIds()).allMatch(ShardLoad::hasCheckpointHeadroom);
             case TAKEOVER ->
                 group.isTakenOver()
-                        && staysAway
+                        && isTargetAway
                         && relievesLoop
                         && gainPercent >= MIN_TAKEOVER_GAIN_PERCENT
                         && !(target.hasQueue() && target.utilizationPercent() > local.utilizationPercent());
-            case QUEUE ->
-                relievesLoop
-                        && !target.hasQueue()
-                        && (handover.predictedPercent() < MAX_TARGET_PERCENT
-                                || (snapshot.queuedMillis() >= URGENT_QUEUE_MILLIS
-                                        && forecast.predictPercent(target) < MAX_URGENT_TARGET_PERCENT
-                                        && handover.predictedPercent() < ShardLoad.SATURATED_PERCENT));
+            case QUEUE -> relievesLoop && canAbsorbQueue(target, handover.predictedPercent());
             // Every commit waits for a slow log that the quorum needs, whichever replica leads.
             case SLOWNESS ->
                 (hasAllVoters || snapshot.hasSlowLoop())
@@ -203,12 +214,27 @@ final class LeaderPolicy {
                                 < (hasAllVoters ? MAX_SLOWNESS_TARGET_PERCENT : MAX_SLOWNESS_SURVIVOR_PERCENT);
             // A healthy home will soon take its group back.
             case BALANCE ->
-                staysAway
+                !isAtHome(group)
+                        && isTargetAway
                         && relievesLoop
                         && !target.hasQueue()
                         && gainPercent >= MIN_BALANCE_GAIN_PERCENT
                         && (!hasAllVoters || local.utilizationPercent() >= MAX_TARGET_PERCENT);
         };
+    }
+
+    /** The longer the local queue, the less spare time {@code target} may keep. */
+    private boolean canAbsorbQueue(ShardLoad target, double predictedPercent) {
+        if (local.queueDelayMillis() >= SEVERE_DELAY_MILLIS || local.isOverloaded()) {
+            return (!target.hasQueue() || SEVERE_DELAY_RATIO * target.queueDelayMillis() < local.queueDelayMillis())
+                    && !target.isSaturated()
+                    && predictedPercent < MAX_SEVERE_TARGET_PERCENT;
+        }
+        return !target.hasQueue()
+                && (predictedPercent < MAX_TARGET_PERCENT
+                        || (snapshot.queuedMillis() >= URGENT_QUEUE_MILLIS
+                                && forecast.predictPercent(target) < MAX_URGENT_TARGET_PERCENT
+                                && predictedPercent < ShardLoad.SATURATED_PERCENT));
     }
 
     private double predictTargetPercent(LedGroup group, ShardLoad target, Reason reason) {

@@ -20,6 +20,7 @@ final class LoadMonitor {
     private static final double MIN_DEBT_PERCENT = 75;
     private static final double MAX_DEBT_PERCENT = 35;
 
+    private static final long OVERLOAD_MILLIS = 1_500;
     private static final long OVERLOAD_HYSTERESIS_MILLIS = 500;
 
     private final LocalShard localShard;
@@ -110,6 +111,7 @@ final class LoadMonitor {
                         percent, ledWeight, groups.getGroups().size()),
                 groupRequestRate,
                 queue.getMeanDelayMillis(),
+                getQueuedMillis() >= OVERLOAD_MILLIS,
                 slowness.isSlow(),
                 health.hasSlowCheckpoints(),
                 health.hasCheckpointHeadroom());
@@ -129,6 +131,7 @@ final class LoadMonitor {
                 .setGroupCostPercent((float) load.groupCostPercent())
                 .setGroupRequestRate(load.groupRequestRate())
                 .setQueueDelayMillis((int) load.queueDelayMillis())
+                .setOverloaded(load.isOverloaded())
                 .setSlow(load.isSlow())
                 .setHasSlowCheckpoints(load.hasSlowCheckpoints())
                 .setHasCheckpointHeadroom(load.hasCheckpointHeadroom())

@@ -9,6 +9,7 @@ import io.domicile.protocol.wire.HeartbeatReply;
  * @param groupCostPercent the utilization that leading one more group of average weight would add
  * @param groupRequestRate the requests per second of such a group, or 0 if they are unknown
  * @param queueDelayMillis the recent mean of the time for which requests wait for its loop
+ * @param isOverloaded its queue has outlasted its own attempts to hand groups over
  * @param isSlow its loop or log has delays that fewer groups would not end
  */
 record ShardLoad(
@@ -19,6 +20,7 @@ record ShardLoad(
         double groupCostPercent,
         int groupRequestRate,
         long queueDelayMillis,
+        boolean isOverloaded,
         boolean isSlow,
         boolean hasSlowCheckpoints,
         boolean hasCheckpointHeadroom) {
@@ -41,6 +43,7 @@ record ShardLoad(
                 reply.hasGroupCostPercent() ? reply.getGroupCostPercent() : defaultCostPercent,
                 reply.getGroupRequestRate(),
                 reply.getQueueDelayMillis(),
+                reply.getOverloaded(),
                 reply.getSlow(),
                 reply.getHasSlowCheckpoints(),
                 reply.getHasCheckpointHeadroom());
@@ -56,10 +59,6 @@ record ShardLoad(
 
     boolean isSaturated() {
         return utilizationPercent >= SATURATED_PERCENT;
-    }
-
-    boolean isOverloaded() {
-        return isSaturated() && hasQueue();
     }
 
     String describeLoad() {

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class LeadershipTransfer {
     private static final long TIMEOUT_MILLIS = 150;
 
+    /** For a transfer that the host starts because of its load, which also delays the last entries. */
+    private static final long LOADED_TIMEOUT_MILLIS = 400;
+
     /** How long a leader that is being replaced waits for a home replica that is warming up. */
     private static final long MAX_SUCCESSOR_WAIT_MILLIS = 15_000;
 
@@ -102,7 +105,7 @@ final class LeadershipTransfer {
 
     void startTransfer(Replicator target) {
         transferee = target;
-        deadlineMillis = clock.getNowMillis() + TIMEOUT_MILLIS;
+        deadlineMillis = clock.getNowMillis() + LOADED_TIMEOUT_MILLIS;
     }
 
     @Nullable

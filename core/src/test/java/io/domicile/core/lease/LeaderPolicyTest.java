@@ -44,6 +44,17 @@ class LeaderPolicyTest {
                 .isEqualTo(expectsHandover ? List.of(20) : List.of());
     }
 
+    @ParameterizedTest
+    @CsvSource({"70, 40, 2", "90, 15, 1", "70, 60, 0", "100, 0, 0"})
+    void longDelayMovesMoreGroupsToAnyVoterWithAFarShorterOne(
+            int targetPercent, long targetDelayMillis, int expectedCount) {
+        addPeer(createLoad(0, 100, 200));
+        addPeer(createLoad(20, targetPercent, targetDelayMillis));
+
+        assertThat(planTargets(createLoad(LOCAL_ID, 100, 200), 400, List.of(), listOwnGroups(0, 20)))
+                .hasSize(expectedCount);
+    }
+
     @Test
     void previousReleaseReceivesAGroupByItsUtilizationAlone() {
         addPeer(createLoad(0, 99, 0));
@@ -61,7 +72,7 @@ class LeaderPolicyTest {
     @ParameterizedTest
     @CsvSource({"1", "2", "4"})
     void takeoverHandsHalfOverWhateverTheNumberOfPeers(int peerCount) {
-        addPeer(new ShardLoad(0, 0, false, 50, 10, 0, 0, false, false, true));
+        addPeer(new ShardLoad(0, 0, false, 50, 10, 0, 0, false, false, false, true));
         IntStream.range(0, peerCount).forEach(index -> addPeer(createLoad(20 + index, 50, 0)));
         List<LedGroup> groups = IntStream.range(0, 8)
                 .mapToObj(partition -> new LedGroup(
@@ -82,9 +93,9 @@ class LeaderPolicyTest {
     @ParameterizedTest
     @CsvSource({"true, false, 1", "false, true, 1", "false, false, 0"})
     void slowLogThatTheQuorumNeedsKeepsItsGroups(boolean isThirdHealthy, boolean hasSlowLoop, int expectedCount) {
-        addPeer(new ShardLoad(0, 0, isThirdHealthy, 99, 10, 0, 0, false, false, true));
+        addPeer(new ShardLoad(0, 0, isThirdHealthy, 99, 10, 0, 0, false, false, false, true));
         addPeer(createLoad(20, 30, 0));
-        ShardLoad local = new ShardLoad(LOCAL_ID, 1, true, 30, 10, 0, 0, true, false, true);
+        ShardLoad local = new ShardLoad(LOCAL_ID, 1, true, 30, 10, 0, 0, false, true, false, true);
         LoadSnapshot snapshot = new LoadSnapshot(local, peers, List.of(), 0, hasSlowLoop, 1);
 
         assertThat(LeaderPolicy.planHandovers(snapshot, listOwnGroups(0, 20), EnumSet.allOf(Reason.class)))
@@ -124,6 +135,6 @@ class LeaderPolicyTest {
     /** A group costs every shard 10%. */
     private static ShardLoad createLoad(int nodeId, int utilizationPercent, long queueDelayMillis) {
         return new ShardLoad(
-                nodeId, nodeId / 10, true, utilizationPercent, 10, 0, queueDelayMillis, false, false, true);
+                nodeId, nodeId / 10, true, utilizationPercent, 10, 0, queueDelayMillis, false, false, false, true);
     }
 }

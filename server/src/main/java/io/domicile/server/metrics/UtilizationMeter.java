@@ -43,12 +43,11 @@ final class UtilizationMeter {
             double runningShare = (double) (cpuNanos - sampledCpuNanos) / (double) elapsedNanos;
             double waitShare = (double) (waitNanos - sampledWaitNanos) / (double) elapsedNanos;
             double workShare = (double) workNanos / (double) elapsedNanos;
-            double share = Math.clamp(
-                    Math.max(
-                            workShare / (1 - MIN_OVERHEAD_SHARE),
-                            waitShare + Math.min(runningShare, workShare + MIN_OVERHEAD_SHARE)),
-                    0,
-                    1);
+            double neededShare = Math.min(runningShare, workShare + MIN_OVERHEAD_SHARE);
+            // The waits of spinning and background work are no load either.
+            double neededWaitShare = runningShare > 0 ? waitShare * neededShare / runningShare : waitShare;
+            double share =
+                    Math.clamp(Math.max(workShare / (1 - MIN_OVERHEAD_SHARE), neededShare + neededWaitShare), 0, 1);
             percent = (int) Math.round(100 * (share + previousShare) / 2);
             previousShare = share;
             workNanos = 0;

@@ -16,6 +16,7 @@ class UtilizationMeterTest {
         "sleeps between cycles, 45, 0, 30, 45",
         "spins between cycles, 100, 0, 30, 50",
         "waits for a core, 30, 30, 20, 60",
+        "waits for a core in background work, 60, 40, 10, 50",
         "saturated on half of a core, 50, 50, 80, 100",
         "saturated while the host steals half of the core, 50, 0, 80, 100"
     })

@@ -78,9 +78,9 @@ class FailbackTest {
             assertThat(script.countLedGroups(home)).isEqualTo(1);
 
             home.findShard(0).setUtilization(90);
-            runUnderLoad(script, home, 3_500);
+            runUnderLoad(script, home, 1_500);
             assertThat(script.countLedGroups(home)).isEqualTo(1);
-            runUnderLoad(script, home, 22_000);
+            runUnderLoad(script, home, 12_000);
             assertThat(script.countLedGroups(home)).isEqualTo(HOME_GROUP_COUNT);
         });
     }

@@ -45,6 +45,20 @@ class LeaderPlacementTest {
     }
 
     @Test
+    void slowNodeDoesNotKeepItsOwnGroupsWhenItWinsThemInATakeover() {
+        LoadModel.runAtUtilization(35, model -> {
+            model.setSpeed(1, 0.2);
+            model.runForMillis(20_000);
+            model.pollMaxDelayMillis();
+
+            model.getNode(0).holdDown(true);
+            model.runForMillis(10_000);
+
+            assertThat(model.pollMaxDelayMillis()).isLessThan(200);
+        });
+    }
+
+    @Test
     void survivorThatSlowsDownDuringAnOutageSheds() {
         LoadModel.runAtUtilization(42, model -> {
             model.getNode(0).holdDown(true);
