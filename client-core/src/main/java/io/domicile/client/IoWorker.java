@@ -61,6 +61,7 @@ final class IoWorker implements ClientNetwork {
     private final SharedTopology topology;
     private final TlsContexts tls;
     private final Connector connector;
+    private final SharedConnections sharedConnections;
 
     private final BooleanSupplier isolationCheck;
     private final ClientCore core;
@@ -98,6 +99,7 @@ final class IoWorker implements ClientNetwork {
         this.topology = topology;
         this.tls = tls;
         this.connector = new Connector(tls, secretFingerprint);
+        this.sharedConnections = new SharedConnections(loop, topology, connector, new SectionListener());
         this.maxOutstandingCount = settings.maxOutstandingRequests();
         this.inbox = new MpscChunkedAtomicArrayQueue<>(
                 MAX_CALLS_PER_TASK,
@@ -154,6 +156,7 @@ final class IoWorker implements ClientNetwork {
             core.close();
             connections.values().forEach(Connection::close);
             connections.clear();
+            sharedConnections.close();
             // A flush that waits for its interval would be canceled when the loop shuts down.
             flushBatch();
             rejectDeferredCalls();
@@ -181,6 +184,7 @@ final class IoWorker implements ClientNetwork {
     @Override
     public void disconnect(ShardAddress address) {
         Connection connection = connections.remove(address);
+        sharedConnections.resetConnection(address);
         if (connection != null) {
             connection.close();
         }
@@ -208,6 +212,19 @@ final class IoWorker implements ClientNetwork {
     }
 
     @Override
+    public void sendSharedFrame(ShardAddress address, Slice frame) {
+        Connection connection = connections.get(address);
+        if (connection != null && !sharedConnections.trySendFrame(address, connection.getNumber(), frame)) {
+            sendFrame(address, frame);
+        }
+    }
+
+    @Override
+    public void flushSharedFrames() {
+        sharedConnections.flush();
+    }
+
+    @Override
     public void startUpload(ShardAddress address, Slice frame) {
         Connection connection = connections.get(address);
         if (connection != null) {
@@ -223,6 +240,7 @@ final class IoWorker implements ClientNetwork {
 
     private void tick() {
         try {
+            sharedConnections.tick();
             core.tick();
             rejectDeferredCalls();
             core.setHostIsolated(isolationCheck.getAsBoolean());
@@ -351,6 +369,30 @@ final class IoWorker implements ClientNetwork {
         flushAfterEvent();
     }
 
+    private final class SectionListener implements SharedConnections.Listener {
+        @Override
+        public void receiveSection(ShardAddress address, long connectionNumber, Slice frame) {
+            Connection connection = connections.get(address);
+            if (connection != null && connection.getNumber() == connectionNumber) {
+                core.receiveFrame(address, frame);
+                core.handleReceivedBytes(address);
+            }
+        }
+
+        @Override
+        public void finishRead() {
+            flushAfterEvent();
+        }
+
+        @Override
+        public void handleLoss(ShardAddress address) {
+            Connection connection = connections.get(address);
+            if (connection != null) {
+                connection.close();
+            }
+        }
+    }
+
     private final class ResponseListener implements ConnectionListener {
         private final ShardAddress address;
         private final Connection connection;
@@ -383,6 +425,7 @@ final class IoWorker implements ClientNetwork {
         @Override
         public void handleClose(@Nullable Throwable cause) {
             if (connections.remove(address, connection)) {
+                sharedConnections.resetConnection(address);
                 handleFailure(address, cause);
             }
         }

@@ -14,6 +14,7 @@ import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Credentials;
 import io.domicile.transport.EventLoops;
+import io.domicile.transport.Sections;
 import io.domicile.transport.TlsContexts;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
@@ -33,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
@@ -51,6 +53,10 @@ final class LoopbackCluster implements AutoCloseable {
     volatile boolean isResident = true;
 
     volatile long readNanosPerByte;
+    volatile int sharedIntervalMicros;
+    volatile boolean ignoresSharedFrames;
+    final AtomicInteger sharedConnectionCount = new AtomicInteger();
+    final AtomicInteger sectionCount = new AtomicInteger();
 
     /** Receives the length of each frame when its header arrives. */
     volatile IntConsumer frameListener = byteCount -> {};
@@ -62,6 +68,10 @@ final class LoopbackCluster implements AutoCloseable {
     private final List<EventLoopGroup> nodeLoops = new ArrayList<>();
 
     LoopbackCluster(Path directory) throws Exception {
+        this(directory, /* acceptsSharedConnections= */ false);
+    }
+
+    LoopbackCluster(Path directory, boolean acceptsSharedConnections) throws Exception {
         this.directory = directory;
         List<ServerSocket> reservations = new ArrayList<>();
         List<Topology.Jurisdiction> jurisdictions = new ArrayList<>();
@@ -87,6 +97,9 @@ final class LoopbackCluster implements AutoCloseable {
             nodeContexts.add(tls);
             Acceptor acceptor =
                     new Acceptor(tls, () -> servedTopology, new byte[] {1}, shard -> loops.next(), Responder::new);
+            if (acceptsSharedConnections) {
+                acceptor.acceptSharedConnections(loops.next());
+            }
             reservations.remove(0).close();
             acceptor.bind(loops, new InetSocketAddress(HOST, node.port())).sync();
         }
@@ -166,12 +179,35 @@ final class LoopbackCluster implements AutoCloseable {
         Responder(Connection connection) {
             this.connection = connection;
             connections.add(connection);
+            sharedConnectionCount.addAndGet(connection.getHello().getIsShared() ? 1 : 0);
             connection.getChannel().pipeline().addFirst(new ReadThrottle(connection));
         }
 
         @Override
         public void receiveFrame(Slice frame) throws IOException {
+            if (!connection.getHello().getIsShared()) {
+                connection.send(answerRequests(frame));
+            } else if (frame.isEmpty()) {
+                if (!ignoresSharedFrames) {
+                    connection.send(frame);
+                }
+            } else {
+                sectionCount.incrementAndGet();
+                Slice body = new Slice();
+                long header = Sections.splitSection(frame, topology.shardCount(), body);
+                if (!ignoresSharedFrames) {
+                    connection.sendSection(
+                            header, Slice.copyOf(answerRequests(body).toByteString()));
+                }
+            }
+            connection.flush();
+        }
+
+        private ResponseFrame answerRequests(Slice frame) {
             ResponseFrame.Builder responses = ResponseFrame.newBuilder();
+            if (sharedIntervalMicros > 0) {
+                responses.setSharedIntervalMicros(sharedIntervalMicros);
+            }
             for (Request request : frame.parseMessage(RequestFrame.parser()).getRequestsList()) {
                 if (request.hasProbe() && !isResident) {
                     responses
@@ -188,8 +224,7 @@ final class LoopbackCluster implements AutoCloseable {
                                 : script.apply(request);
                 responses.addResponses(response.setResident(isResident).setCallId(request.getCallId()));
             }
-            connection.send(responses.build());
-            connection.flush();
+            return responses.build();
         }
 
         @Override

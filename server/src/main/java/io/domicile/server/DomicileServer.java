@@ -28,6 +28,7 @@ import io.domicile.server.net.AgentNotifier;
 import io.domicile.server.net.LeaseService;
 import io.domicile.server.net.LinkContext;
 import io.domicile.server.net.MapGossip;
+import io.domicile.server.net.NodeIo;
 import io.domicile.server.net.NodeTls;
 import io.domicile.server.net.RevocationFilter;
 import io.domicile.server.net.SecretVerifier;
@@ -97,6 +98,8 @@ public final class DomicileServer implements AutoCloseable {
     private final EventLoopGroup handshakeLoops = EventLoops.createGroup("handshake", 1);
     private final EventLoopGroup dialLoops = EventLoops.createGroup("dial", 1);
     private final EventLoopGroup httpLoops;
+    private final EventLoopGroup ioLoops = EventLoops.createPacedGroup("io", 1, NodeIo.POLL_INTERVAL, 1);
+    private final NodeIo io;
     private final LeaseService leases = new LeaseService();
     private final NodeLogs logs = new NodeLogs();
     private final List<ShardRunner> shards = new ArrayList<>();
@@ -139,6 +142,7 @@ public final class DomicileServer implements AutoCloseable {
                 ShardRunner.POLL_INTERVAL,
                 ShardRunner.MAX_POLL_INTERVAL,
                 ShardRunner.MIN_READY_COUNT_FOR_POLL_INTERVAL);
+        this.io = new NodeIo(ioLoops.next(), setup.node.id(), setup.topology.shardCount());
         this.httpLoops =
                 EventLoops.createGroup("http", Math.max(1, Runtime.getRuntime().availableProcessors() / 2));
         this.gossip = new MapGossip(
@@ -291,7 +295,8 @@ public final class DomicileServer implements AutoCloseable {
                     tls,
                     setup.secretFingerprint,
                     gossip::requestExchange,
-                    leases);
+                    leases,
+                    io);
             opening.add(CompletableFuture.supplyAsync(
                     () -> new ShardRunner(
                             setup, directory, logs, holder.getTopology(), links, auditor, metrics, idSample),
@@ -350,13 +355,17 @@ public final class DomicileServer implements AutoCloseable {
 
         PortLimits limits = PortLimits.createForProcess("port");
         limits.startShedding(handshakeLoops);
+        ioLoops.execute(() -> TimeSlices.requestTimeSlice(NodeIo.POLL_INTERVAL));
         shards.forEach(ShardRunner::notifyListening);
         bindShardPort(
                 "port",
                 listenAddress.port(),
                 tls.local(),
                 limits.handshakes(),
-                (shard, connection) -> shard.acceptLocalConnection(connection, limits));
+                io.getLoop(),
+                (shard, connection) -> connection.getHello().getIsShared()
+                        ? io.acceptConnection(connection, holder.getTopology(), limits)
+                        : shard.acceptLocalConnection(connection, limits));
         startMapDiscovery();
         bindBorderPort();
         ClientCatalogStore catalogStore = new ClientCatalogStore(client);
@@ -423,7 +432,7 @@ public final class DomicileServer implements AutoCloseable {
     /** The connection of a revoked user is closed by a task on its own event loop. */
     private CompletableFuture<Void> awaitQueuedTasks() {
         List<CompletableFuture<Void>> barriers = new ArrayList<>();
-        for (EventLoopGroup group : List.of(shardLoops, httpLoops)) {
+        for (EventLoopGroup group : List.of(shardLoops, httpLoops, ioLoops)) {
             group.forEach(loop -> barriers.add(CompletableFuture.runAsync(() -> {}, loop)));
         }
         return CompletableFuture.allOf(barriers.toArray(CompletableFuture<?>[]::new));
@@ -471,6 +480,7 @@ public final class DomicileServer implements AutoCloseable {
             int port,
             TlsContexts contexts,
             ConnectionLimit handshakes,
+            @Nullable EventLoop sharedLoop,
             BiFunction<ShardConnections, Connection, ConnectionListener> accept)
             throws IOException {
         Acceptor acceptor = new Acceptor(
@@ -488,6 +498,9 @@ public final class DomicileServer implements AutoCloseable {
                             shards.get(connection.getHello().getShardIndex()).getConnections(), connection);
                 },
                 this::admitConnection);
+        if (sharedLoop != null) {
+            acceptor.acceptSharedConnections(sharedLoop);
+        }
         bindPort(name, port, address -> acceptor.bind(handshakeLoops, address, handshakes::addAnonymousChannel));
     }
 
@@ -496,7 +509,9 @@ public final class DomicileServer implements AutoCloseable {
         ShardRunner shard = shards.get(connection.getHello().getShardIndex());
         CompletableFuture<Void> precondition =
                 connection.getPeer().role() == Role.NODE ? mapDiscovery : firstMapExchange;
-        if (precondition.isDone()) {
+        if (connection.getHello().getIsShared()) {
+            precondition.thenRunAsync(activation, io.getLoop());
+        } else if (precondition.isDone()) {
             shard.admitConnection(connection, activation);
         } else {
             precondition.thenRunAsync(() -> shard.admitConnection(connection, activation), shard.getLoop());
@@ -511,6 +526,7 @@ public final class DomicileServer implements AutoCloseable {
                     listenAddress.borderPort(),
                     tls.border(),
                     PortLimits.createForProcess("border_port").handshakes(),
+                    /* sharedLoop= */ null,
                     ShardConnections::acceptBorderConnection);
         } catch (IOException e) {
             if (!setup.config.foreignCaFiles().isEmpty()) {
@@ -552,6 +568,7 @@ public final class DomicileServer implements AutoCloseable {
         timers.close();
         stopLoops(handshakeLoops, 0);
         stopLoops(dialLoops, 0);
+        stopLoops(ioLoops, 0);
         holder.close();
         settingsFile.close();
         clients.close();

@@ -54,6 +54,9 @@ final class ShardRunner implements ShardInput {
     /** The same with four or more active connections. */
     static final Duration MAX_POLL_INTERVAL = Duration.ofNanos(500_000);
 
+    /** The same for a shard that needs its CPU time more than a short latency. */
+    private static final Duration LONG_POLL_INTERVAL = Duration.ofNanos(800_000);
+
     /** With fewer ready sockets per poll there is nothing to batch, and the shard polls again at once. */
     static final double MIN_READY_COUNT_FOR_POLL_INTERVAL = 1.15;
 
@@ -327,8 +330,11 @@ final class ShardRunner implements ShardInput {
         connections.tick(utilizationPercent);
         shard.setLoad(utilizationPercent, connections.getQueueDelayMillis());
         meter.setSpinNanos(EventLoops.getSpinNanos());
-        EventLoops.setSpinning(
-                spinPolicy.shouldSpin(nowNanos, shard.countOperations() - connections.getGatewayRequestCount()));
+        boolean maySpin =
+                spinPolicy.shouldSpin(nowNanos, shard.countOperations() - connections.getGatewayRequestCount());
+        // A shard that shares its connections has given up more latency than spinning saves.
+        EventLoops.setSpinning(maySpin && !connections.isSharing());
+        EventLoops.setMinPollInterval(connections.hasLongCycles() ? LONG_POLL_INTERVAL : Duration.ZERO);
         shard.tick();
         hasTrustedReplica = shard.hasTrustedReplica();
 

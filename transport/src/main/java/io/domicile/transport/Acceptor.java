@@ -1,5 +1,7 @@
 package io.domicile.transport;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.domicile.protocol.Digester;
@@ -31,6 +33,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -57,6 +60,8 @@ public final class Acceptor {
     private final String secretFingerprint;
     private final BooleanSupplier hasVerifiedSecret;
     private final IntFunction<EventLoop> shardLoops;
+    private final AtomicLong connectionCount = new AtomicLong();
+    private volatile @Nullable EventLoop sharedLoop;
     private final Function<Connection, ConnectionListener> listenerFactory;
     private final BiConsumer<Connection, Runnable> admission;
 
@@ -101,6 +106,11 @@ public final class Acceptor {
         this.hasVerifiedSecret = hasVerifiedSecret;
         this.shardLoops = shardLoops;
         this.listenerFactory = listenerFactory;
+    }
+
+    /** Accepts shared connections too. For them, {@code loop} takes the place of a shard's. It must precede {@link #bind}. */
+    public void acceptSharedConnections(EventLoop loop) {
+        sharedLoop = loop;
     }
 
     /** Listens on {@code address}. Handshakes run on {@code group}, so that they do not delay the shards. */
@@ -154,6 +164,7 @@ public final class Acceptor {
         require(
                 hello.getKind() != ConnectionKind.UNRECOGNIZED,
                 "connection kind " + hello.getKindValue() + " is unknown");
+        require(!hello.getIsShared() || sharedLoop != null, "this port accepts no shared connection");
         boolean isForeign = !peer.jurisdiction().equals(tls.getIdentity().jurisdiction());
         require(
                 isForeign == (hello.getKind() == ConnectionKind.CONNECTION_KIND_BORDER),
@@ -255,6 +266,7 @@ public final class Acceptor {
                         .setMaps(MapOffer.newBuilder().setHasTrustedReplica(topologySource.hasTrustedReplica()))
                         .build()
                 : startWelcome(hello)
+                        .setConnectionNumber(sharedLoop == null ? 0 : connectionCount.incrementAndGet())
                         .setAcceptsShortFragments(hello.getKind() == ConnectionKind.CONNECTION_KIND_CLIENT)
                         .build();
     }
@@ -330,10 +342,10 @@ public final class Acceptor {
             }
             Welcome welcome = createWelcome(topology, hello);
             Connection connection = new Connection(channel, peer, hello);
+            connection.setNumber(welcome.getConnectionNumber());
+            EventLoop loop = hello.getIsShared() ? requireNonNull(sharedLoop) : shardLoops.apply(hello.getShardIndex());
             channel.deregister()
-                    .addListener(deregistered -> shardLoops
-                            .apply(hello.getShardIndex())
-                            .register(channel)
+                    .addListener(deregistered -> loop.register(channel)
                             .addListener(registered ->
                                     admission.accept(connection, () -> activateConnection(connection, welcome))));
         }

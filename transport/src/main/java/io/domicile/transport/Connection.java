@@ -5,6 +5,7 @@ import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
 import io.domicile.protocol.wire.Hello;
+import io.domicile.protocol.wire.Welcome;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -55,6 +56,7 @@ public final class Connection {
     private boolean hasQueuedFragments;
     private boolean isFragmentQueueFull;
     private @Nullable DelayHandler delayHandler;
+    private long number;
     private boolean needsFlush;
     private boolean closed;
 
@@ -159,6 +161,17 @@ public final class Connection {
         finishSend();
     }
 
+    /** Queues one frame of a shared connection; see {@link Sections}. */
+    public void sendSection(long header, Slice body) {
+        writer.addSection(header, body);
+        finishSend();
+    }
+
+    /** Returns a number that is unique in the accepting process, or 0 if that accepts no shared connection. */
+    public long getNumber() {
+        return number;
+    }
+
     public void flush() {
         if (needsFlush) {
             needsFlush = false;
@@ -219,8 +232,15 @@ public final class Connection {
                 .addLast(new KeyUsageLimit(), tlsContext.newHandler(channel.alloc()), new FrameDecoder(), handshake);
     }
 
-    void enableShortFragments() {
-        fragments.enableShortFragments();
+    void applyWelcome(Welcome welcome) {
+        if (welcome.getAcceptsShortFragments()) {
+            fragments.enableShortFragments();
+        }
+        setNumber(welcome.getConnectionNumber());
+    }
+
+    void setNumber(long newNumber) {
+        number = newNumber;
     }
 
     /** Ends the handshake phase: from now on, frames are delayed and delivered to a listener. */

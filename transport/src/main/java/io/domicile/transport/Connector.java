@@ -110,24 +110,53 @@ public final class Connector {
             int shardIndex,
             int lane,
             Function<Connection, ConnectionListener> listenerFactory) {
-        Hello hello = createHello(topology, kind)
-                .setShardIndex(shardIndex)
-                .setLane(lane)
-                .build();
+        return openConnection(
+                loop,
+                topology,
+                node,
+                createHello(topology, kind)
+                        .setShardIndex(shardIndex)
+                        .setLane(lane)
+                        .build(),
+                listenerFactory);
+    }
+
+    /** Like {@link #connectNode}, for a connection that carries {@link Sections} of all shards. */
+    public Future<Connection> connectShared(
+            EventLoop loop,
+            Topology topology,
+            Topology.Node node,
+            ConnectionKind kind,
+            Function<Connection, ConnectionListener> listenerFactory) {
+        return openConnection(
+                loop,
+                topology,
+                node,
+                createHello(topology, kind).setIsShared(true).build(),
+                listenerFactory);
+    }
+
+    private Future<Connection> openConnection(
+            EventLoop loop,
+            Topology topology,
+            Topology.Node node,
+            Hello hello,
+            Function<Connection, ConnectionListener> listenerFactory) {
         Identity expected = createIdentity(topology, node);
         int roundTripMillis =
                 topology.getEmulatedRoundTripMillis(tls.getIdentity().region(), expected.region());
         Handshake<Connection> handshake = new Handshake<>(loop, hello, expected) {
             @Override
-            Connection finishHandshake(Connection connection, Welcome welcome) {
-                if (welcome.getAcceptsShortFragments()) {
-                    connection.enableShortFragments();
+            Connection finishHandshake(Connection connection, Welcome welcome) throws HandshakeException {
+                if (hello.getIsShared() && welcome.getConnectionNumber() == 0) {
+                    throw new HandshakeException("node " + node.name() + " accepts no shared connection");
                 }
+                connection.applyWelcome(welcome);
                 connection.activate(this, roundTripMillis, listenerFactory);
                 return connection;
             }
         };
-        return handshake.start(node.host(), getPort(node, kind));
+        return handshake.start(node.host(), getPort(node, hello.getKind()));
     }
 
     /**

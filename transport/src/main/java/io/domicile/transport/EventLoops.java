@@ -57,6 +57,16 @@ public final class EventLoops {
         PacedIoHandler.setPollListener(listener);
     }
 
+    /** If the calling loop is paced, makes it count {@code count} frames from another thread like ready sockets. */
+    public static void addReadyCount(int count) {
+        PacedIoHandler.addReadyCount(count);
+    }
+
+    /** Raises the interval of the calling paced loop to {@code interval}, until the next call. */
+    public static void setMinPollInterval(Duration interval) {
+        PacedIoHandler.setMinPollInterval(interval.toNanos());
+    }
+
     /** Returns the total time for which the calling paced loop has spun. */
     public static long getSpinNanos() {
         return PacedIoHandler.getSpinNanos();

@@ -40,6 +40,13 @@ final class FrameWriter {
         appendBytes(frame);
     }
 
+    void addSection(long header, Slice body) {
+        batchOffset = NO_BATCH;
+        int frameBytes = Sections.HEADER_BYTES + body.getLength();
+        reserveBytes(Frames.HEADER_BYTES + frameBytes).putInt(frameBytes).putLong(header);
+        appendBytes(body);
+    }
+
     void addFragment(int frameBytes, boolean isShort, Slice prefix, Slice body) {
         batchOffset = NO_BATCH;
         reserveBytes(Frames.HEADER_BYTES)

@@ -14,6 +14,7 @@ final class PacedIoHandler extends ForwardingIoHandler {
 
     private final PollPacer pacer;
     private long spinNanos;
+    private int addedReadyCount;
     private Runnable pollListener = () -> {};
 
     PacedIoHandler(IoHandler delegate, PollPacer pacer) {
@@ -49,6 +50,17 @@ final class PacedIoHandler extends ForwardingIoHandler {
         HANDLER_OF_THREAD.get().pollListener = listener;
     }
 
+    static void addReadyCount(int count) {
+        PacedIoHandler handler = HANDLER_OF_THREAD.get();
+        if (handler != null) {
+            handler.addedReadyCount += count;
+        }
+    }
+
+    static void setMinPollInterval(long intervalNanos) {
+        HANDLER_OF_THREAD.get().pacer.setIntervalFloor(intervalNanos);
+    }
+
     static long getSpinNanos() {
         return HANDLER_OF_THREAD.get().spinNanos;
     }
@@ -68,7 +80,8 @@ final class PacedIoHandler extends ForwardingIoHandler {
         pollListener.run();
         long startNanos = System.nanoTime();
         int readyCount = super.run(pacer.isSpinning() ? NonBlockingContext.INSTANCE : context);
-        pacer.recordPoll(startNanos, readyCount);
+        pacer.recordPoll(startNanos, readyCount + addedReadyCount);
+        addedReadyCount = 0;
         return readyCount;
     }
 

@@ -20,6 +20,7 @@ final class PollPacer {
     /** The exponential moving average of ready sockets, over the polls that found any. */
     private double meanReadyCount = 1;
 
+    private long intervalFloorNanos;
     private long pollStartNanos;
     private boolean spinning;
 
@@ -35,6 +36,10 @@ final class PollPacer {
 
     void setSpinning(boolean spinning) {
         this.spinning = spinning;
+    }
+
+    void setIntervalFloor(long intervalNanos) {
+        intervalFloorNanos = intervalNanos;
     }
 
     /** Returns how long the next poll must wait. */
@@ -55,6 +60,6 @@ final class PollPacer {
         double factor = Math.max(1, meanReadyCount / SOCKETS_PER_MIN_INTERVAL);
         return spinning
                 ? SPINNING_INTERVAL_NANOS
-                : Math.min(maxIntervalNanos, (long) ((double) minIntervalNanos * factor));
+                : Math.max(intervalFloorNanos, Math.min(maxIntervalNanos, (long) ((double) minIntervalNanos * factor)));
     }
 }

@@ -6,6 +6,12 @@ import java.util.concurrent.TimeUnit;
 
 /** Encodes a {@link RequestFrame} in a buffer that all links of a core share. It keeps no contents after a send. */
 final class AttemptWriter {
+    enum Delivery {
+        DIRECT,
+        UPLOAD,
+        SHARED
+    }
+
     private final ProtoWriter frame = new ProtoWriter();
 
     private final long originNanos;
@@ -24,16 +30,16 @@ final class AttemptWriter {
     }
 
     /** Sends the added attempts. A frame without any is a ping. */
-    void sendFrame(ClientNetwork network, ShardAddress address, boolean isUpload, long nowNanos) {
+    void sendFrame(ClientNetwork network, ShardAddress address, Delivery delivery, long nowNanos) {
         if (frame.getLength() > 0) {
             frame.writeVarint(
                     RequestFrame.SENT_MILLIS_FIELD_NUMBER, TimeUnit.NANOSECONDS.toMillis(nowNanos - originNanos));
         }
         try {
-            if (isUpload) {
-                network.startUpload(address, frame.getSlice());
-            } else {
-                network.sendFrame(address, frame.getSlice());
+            switch (delivery) {
+                case DIRECT -> network.sendFrame(address, frame.getSlice());
+                case UPLOAD -> network.startUpload(address, frame.getSlice());
+                case SHARED -> network.sendSharedFrame(address, frame.getSlice());
             }
         } finally {
             frame.clear();

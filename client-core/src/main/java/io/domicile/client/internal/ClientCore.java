@@ -37,15 +37,23 @@ public final class ClientCore {
     /** The number of calls whose cache misses overlap. */
     private static final int PREFETCH_COUNT = 16;
 
+    /** With fewer outstanding calls, a shared connection would add its delay and join few frames. */
+    static final int MIN_CALLS_FOR_SHARED_FRAMES = 16;
+
     private static final int RESPONSE_TAG = (ResponseFrame.RESPONSES_FIELD_NUMBER << 3) | ProtoReader.LENGTH_DELIMITED;
     private static final int FRAME_INTERVAL_TAG =
             (ResponseFrame.FRAME_INTERVAL_MICROS_FIELD_NUMBER << 3) | ProtoReader.VARINT;
+    private static final int SHARED_INTERVAL_TAG =
+            (ResponseFrame.SHARED_INTERVAL_MICROS_FIELD_NUMBER << 3) | ProtoReader.VARINT;
     private static final int MAX_CALL_ID_TAG = (ResponseFrame.MAX_CALL_ID_FIELD_NUMBER << 3) | ProtoReader.VARINT;
 
     private final SharedTopology sharedTopology;
     private final int regionIndex;
     private final String jurisdiction;
     private final Clock clock;
+    private final ClientNetwork network;
+    private final NodeFramePacer nodePacer = new NodeFramePacer();
+    private final SharingTrial sharingTrial;
     private final CallTable calls;
     private final CustomerCache cache;
     private final Router router;
@@ -96,9 +104,11 @@ public final class ClientCore {
         this.jurisdiction = location.jurisdiction().name();
         this.regionIndex = location.regionIndex();
         this.clock = clock;
+        this.network = network;
         this.requestIds = new RequestIds(random);
         this.calls = new CallTable(settings, requestIds, topology.getCatalogPartition() + 1, network);
         this.lastTickNanos = clock.getMonotonicNanos();
+        this.sharingTrial = new SharingTrial(random, lastTickNanos);
         this.cache = new CustomerCache(settings.maxCachedCustomers());
         this.router = new Router(sharedTopology, location, cache, clock, random, network, calls, lastTickNanos);
         this.links = router.getLinks();
@@ -117,6 +127,7 @@ public final class ClientCore {
     /** Queues a call, which starts at the next {@link #flush}. Its request has a digest, an issuer and a command. */
     public void submit(Call call) {
         submittedCalls.add(call);
+        sharingTrial.countCall();
     }
 
     /** Returns the number of calls that have not completed. */
@@ -155,25 +166,7 @@ public final class ClientCore {
                 }
             }
         }
-        // Sending can reroute a call whose confirmation has expired to a link that was already visited.
-        for (boolean hasSent = !isClosed; hasSent; ) {
-            hasSent = false;
-            flushDelayNanos = 0;
-            List<Link> allLinks = links.getLinks();
-            for (int index = 0; index < allLinks.size(); index++) {
-                Link link = allLinks.get(index);
-                while (link.canSendFrame()) {
-                    long nowNanos = readClock();
-                    long delayNanos = link.getFrameDelayNanos(nowNanos);
-                    if (delayNanos > 0) {
-                        flushDelayNanos = flushDelayNanos == 0 ? delayNanos : Math.min(flushDelayNanos, delayNanos);
-                        break;
-                    }
-                    link.sendFrame(nowNanos);
-                    hasSent = true;
-                }
-            }
-        }
+        sendFrames();
     }
 
     /** Returns the time after the last {@link #flush} at which a delayed frame needs another, or 0. */
@@ -237,6 +230,42 @@ public final class ClientCore {
         flush();
     }
 
+    private void sendFrames() {
+        boolean isBusy = calls.getCallCount() >= MIN_CALLS_FOR_SHARED_FRAMES;
+        nodePacer.beginFlush();
+        // Sending can reroute a call whose confirmation has expired to a link that was already visited.
+        for (boolean hasSent = !isClosed; hasSent; ) {
+            hasSent = false;
+            flushDelayNanos = 0;
+            List<Link> allLinks = links.getLinks();
+            for (int index = 0; index < allLinks.size(); index++) {
+                Link link = allLinks.get(index);
+                while (link.canSendFrame() && trySendFrame(link, isBusy && link.hasSharingRequest())) {
+                    hasSent = true;
+                }
+            }
+        }
+        network.flushSharedFrames();
+    }
+
+    /** Returns false if the frame waits for its interval. */
+    private boolean trySendFrame(Link link, boolean mayShare) {
+        long nowNanos = readClock();
+        boolean isShared = mayShare && sharingTrial.shouldShare(nowNanos);
+        long delayNanos = isShared
+                ? nodePacer.getDelayNanos(link.address.nodeId(), link.getSharedIntervalNanos(), nowNanos)
+                : link.getFrameDelayNanos(nowNanos);
+        if (delayNanos > 0) {
+            flushDelayNanos = flushDelayNanos == 0 ? delayNanos : Math.min(flushDelayNanos, delayNanos);
+            return false;
+        }
+        link.sendFrame(isShared, nowNanos);
+        if (isShared) {
+            nodePacer.recordFrame(link.address.nodeId(), nowNanos);
+        }
+        return true;
+    }
+
     /** Handles the next responses of {@link #frameReader}. */
     private void receiveBatch(Link link, long nowNanos) {
 
@@ -249,6 +278,10 @@ public final class ClientCore {
             }
             if (tag == FRAME_INTERVAL_TAG) {
                 link.setFrameInterval(frameReader.readVarint());
+                break;
+            }
+            if (tag == SHARED_INTERVAL_TAG) {
+                link.setSharedInterval(frameReader.readVarint());
                 break;
             }
             if (tag != RESPONSE_TAG) {

@@ -19,6 +19,13 @@ public interface ClientNetwork {
         sendFrame(address, frame);
     }
 
+    /** Like {@link #sendFrame}, but the frame may wait for {@link #flushSharedFrames}, and others may overtake it. */
+    default void sendSharedFrame(ShardAddress address, Slice frame) {
+        sendFrame(address, frame);
+    }
+
+    default void flushSharedFrames() {}
+
     /** Returns whether a large frame is still being written. When this turns false, call {@link ClientCore#flush}. */
     default boolean isUploading(ShardAddress address) {
         return false;

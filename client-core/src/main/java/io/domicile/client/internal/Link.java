@@ -3,6 +3,7 @@ package io.domicile.client.internal;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.domicile.client.internal.AttemptWriter.Delivery;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -115,6 +116,9 @@ final class Link {
 
     /** The minimum interval between frames that a busy shard has requested, or 0. */
     private long frameIntervalNanos;
+
+    /** The same for a shared connection, which the shard requests with a positive value. */
+    private long sharedIntervalNanos;
 
     private long lastSendNanos;
 
@@ -250,7 +254,15 @@ final class Link {
     }
 
     void setFrameInterval(long intervalMicros) {
-        frameIntervalNanos = MICROSECONDS.toNanos(Math.max(0, Math.min(MAX_FRAME_INTERVAL_MICROS, intervalMicros)));
+        frameIntervalNanos = convertInterval(intervalMicros);
+    }
+
+    void setSharedInterval(long intervalMicros) {
+        sharedIntervalNanos = convertInterval(intervalMicros);
+    }
+
+    private static long convertInterval(long intervalMicros) {
+        return MICROSECONDS.toNanos(Math.max(0, Math.min(MAX_FRAME_INTERVAL_MICROS, intervalMicros)));
     }
 
     /**
@@ -258,11 +270,22 @@ final class Link {
      * flight, because their caller may then be the only one.
      */
     long getFrameDelayNanos(long nowNanos) {
-        boolean mayWait = !attempts.isEmpty()
-                && maxCallId == UNLIMITED
-                && largeCalls.isEmpty()
-                && smallCalls.size() < MAX_DELAYED_CALLS;
-        return mayWait ? Math.max(0, frameIntervalNanos - (nowNanos - lastSendNanos)) : 0;
+        return !attempts.isEmpty() && mayDelayFrame()
+                ? Math.max(0, frameIntervalNanos - (nowNanos - lastSendNanos))
+                : 0;
+    }
+
+    /** Returns the interval between the shared frames of the node that applies to the queued calls, or 0. */
+    long getSharedIntervalNanos() {
+        return mayDelayFrame() ? Math.max(sharedIntervalNanos, frameIntervalNanos) : 0;
+    }
+
+    boolean hasSharingRequest() {
+        return sharedIntervalNanos > 0;
+    }
+
+    private boolean mayDelayFrame() {
+        return maxCallId == UNLIMITED && largeCalls.isEmpty() && smallCalls.size() < MAX_DELAYED_CALLS;
     }
 
     boolean canSendFrame() {
@@ -276,7 +299,7 @@ final class Link {
      * each kind gets half of a saturated connection. {@code nowNanos} must have been read just now: this is the last
      * check of residence, and the send time from which a confirmation counts.
      */
-    void sendFrame(long nowNanos) {
+    void sendFrame(boolean isShared, long nowNanos) {
         Call largeCall = findSendableLargeCall();
         boolean sendsLarge =
                 largeCall != null && (!hasSmallCalls() || overtakingByteCount >= largeCall.getRequestBytes());
@@ -286,7 +309,7 @@ final class Link {
         long maxCount =
                 sendsControl ? MAX_FRAME_CALLS : Math.min(MAX_FRAME_CALLS, maxCallId - attempts.getNextCallId() + 1);
         int byteCount = 0;
-        boolean isUpload = false;
+        Delivery delivery = isShared ? Delivery.SHARED : Delivery.DIRECT;
         for (long remaining = Math.min(queue.size(), maxCount);
                 remaining > 0 && byteCount < TARGET_FRAME_BYTES;
                 remaining--) {
@@ -300,7 +323,7 @@ final class Link {
                 byteCount += call.getRequestBytes();
                 if (call.getRequestBytes() >= LARGE_REQUEST_BYTES && !network.isUploading(address)) {
                     upload = call.needsResidence ? new Upload(call) : null;
-                    isUpload = upload != null;
+                    delivery = upload != null ? Delivery.UPLOAD : Delivery.DIRECT;
                 }
             }
         }
@@ -312,7 +335,7 @@ final class Link {
                         nowNanos + Math.min(MAX_UPLOAD_NANOS, backlogNanos + byteCount * UPLOAD_NANOS_PER_BYTE);
             }
             lastSendNanos = nowNanos;
-            attemptWriter.sendFrame(network, address, isUpload, nowNanos);
+            attemptWriter.sendFrame(network, address, delivery, nowNanos);
         }
     }
 
@@ -345,6 +368,7 @@ final class Link {
         isDown = false;
         maxCallId = UNLIMITED;
         frameIntervalNanos = 0;
+        sharedIntervalNanos = 0;
         lastSendNanos = nowNanos;
         uploadEndNanos = nowNanos;
         downloadEndNanos = nowNanos;
@@ -463,7 +487,7 @@ final class Link {
     private void sendPing(long nowNanos) {
         isPingPending = true;
         pingDeadlineNanos = nowNanos + Math.max(0, uploadEndNanos - nowNanos) + PING_TIMEOUT_NANOS;
-        attemptWriter.sendFrame(network, address, /* isUpload= */ false, nowNanos);
+        attemptWriter.sendFrame(network, address, Delivery.DIRECT, nowNanos);
     }
 
     private void expireAttempts(long nowNanos) {

@@ -2,6 +2,7 @@ package io.domicile.server.net;
 
 import io.domicile.core.host.Responder;
 import io.domicile.core.request.ClientClock;
+import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.Requests;
 import io.domicile.protocol.Role;
 import io.domicile.protocol.codec.MalformedMessageException;
@@ -14,6 +15,7 @@ import io.domicile.server.limits.ConnectionLimit;
 import io.domicile.server.limits.PortLimits;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
+import io.domicile.transport.Identity;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import java.io.IOException;
 import java.util.concurrent.TimeUnit;
@@ -54,6 +56,7 @@ final class ClientSession implements ConnectionListener {
     private final Connection connection;
     private final ClientSessions sessions;
     private final ClientMemory memory;
+    private final SectionWriter sections;
 
     /** Null for another node, whose connections the topology bounds. */
     private final ConnectionLimit.@Nullable Entry limitEntry;
@@ -74,6 +77,8 @@ final class ClientSession implements ConnectionListener {
     /** The frame interval that the client has been told. */
     private int frameIntervalMicros;
 
+    private int sharedIntervalMicros;
+
     private boolean hasBacklog;
     private long bytesSinceWritable;
     private int unwritableTicks;
@@ -88,7 +93,8 @@ final class ClientSession implements ConnectionListener {
     private boolean hasPartialFrame;
     private boolean closed;
 
-    ClientSession(Connection connection, ClientSessions sessions, PortLimits limits) {
+    ClientSession(Connection connection, ClientSessions sessions, PortLimits limits, SectionWriter sections) {
+        this.sections = sections;
         this.connection = connection;
         this.sessions = sessions;
         memory = new ClientMemory(connection, limits);
@@ -112,6 +118,37 @@ final class ClientSession implements ConnectionListener {
 
     @Override
     public void receiveFrame(Slice bytes) throws IOException {
+        if (!bytes.isEmpty()) {
+            sections.setTarget(null);
+        }
+        queueFrame(bytes);
+    }
+
+    /** Like {@link #receiveFrame}. The session cannot stop reading {@code source}, so only its window slows the client. */
+    void receiveSection(SharedClientConnection source, Slice bytes) {
+        if (closed) {
+            return;
+        }
+        sections.setTarget(source);
+        try {
+            if (!memory.tryReserveFrame(bytes.getLength())) {
+                throw new IOException("a section of " + bytes.getLength() + " bytes exceeds the memory budget");
+            }
+            queueFrame(bytes);
+        } catch (IOException | MalformedMessageException _) {
+            resetConnection();
+        }
+    }
+
+    Identity getUser() {
+        return connection.getPeer();
+    }
+
+    void resetConnection() {
+        connection.close();
+    }
+
+    private void queueFrame(Slice bytes) throws IOException {
         idleTicks = 0;
         hasPartialFrame = false;
         try {
@@ -208,6 +245,7 @@ final class ClientSession implements ConnectionListener {
 
     void flush() {
         isQueuedToFlush = false;
+        sections.flush();
         if (hasPing && canWrite()) {
             connection.send(ResponseFrame.getDefaultInstance());
         }
@@ -230,9 +268,10 @@ final class ClientSession implements ConnectionListener {
         connection.getChannel().close();
     }
 
-    void tick(long nowMillis, int intervalMicros) {
+    void tick(long nowMillis, int intervalMicros, int newSharedIntervalMicros) {
         updateWindow(nowMillis);
         updateFrameInterval(intervalMicros);
+        updateSharedInterval(newSharedIntervalMicros);
         if (idleTicks == 0 && limitEntry != null) {
             limitEntry.markUsed();
         }
@@ -282,6 +321,19 @@ final class ClientSession implements ConnectionListener {
         }
     }
 
+    private void updateSharedInterval(int intervalMicros) {
+        if (intervalMicros != sharedIntervalMicros
+                && idleTicks == 0
+                && connection.getHello().getFeatures().getSupported().getLevel() >= FeatureSet.RELEASE_0_6_LEVEL
+                && canWrite()) {
+            sharedIntervalMicros = intervalMicros;
+            connection.send(ResponseFrame.newBuilder()
+                    .setSharedIntervalMicros(intervalMicros)
+                    .build());
+            queueToFlush();
+        }
+    }
+
     /** An idle client learns the interval after its next frame. */
     private void updateFrameInterval(int intervalMicros) {
         if (intervalMicros != frameIntervalMicros && idleTicks == 0 && canWrite()) {
@@ -316,6 +368,10 @@ final class ClientSession implements ConnectionListener {
 
     private void addResponse(Slice response, FailureCode overflowCode) {
         if (closed) {
+            return;
+        }
+        if (sections.tryAddResponse(response)) {
+            queueToFlush();
             return;
         }
         if (connection.isWritable()) {

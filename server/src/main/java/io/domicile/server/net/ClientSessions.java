@@ -22,13 +22,16 @@ import io.domicile.server.metrics.WriteStageTimer;
 import io.domicile.transport.Connection;
 import io.domicile.transport.ConnectionListener;
 import io.domicile.transport.Identity;
+import io.domicile.transport.Sections;
 import io.netty.channel.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the requests of a shard's clients round-robin, in bounded time slices. Between two slices the event loop polls
@@ -58,6 +61,10 @@ final class ClientSessions {
     private final ArrayDeque<ClientSession> flushQueue = new ArrayDeque<>();
     private final ArrayDeque<Runnable> postedActions = new ArrayDeque<>();
     private final FrameIntervalPolicy frameIntervalPolicy = new FrameIntervalPolicy(System.nanoTime());
+    private final SharingPolicy sharingPolicy;
+    private final Map<Long, ClientSession> sessionsByNumber = new HashMap<>();
+    private final SectionRing<SharedConnection> outboundRing;
+    private long sharedFrameCount;
     private boolean awaitsPoll;
     private long requestCount;
     private long gatewayRequestCount;
@@ -78,15 +85,40 @@ final class ClientSessions {
         this.leases = context.leases();
         this.unlistedJurisdictions = context.tls().unlistedJurisdictions();
         this.shard = shard;
+        sharingPolicy = new SharingPolicy(context.io().getShardCount(), System.nanoTime());
+        outboundRing = context.io().getRings(shardIndex).outbound;
         batch = new RequestBatch(shard);
         this.readLatency = new LatencyRecorder(metrics.getRequestLatency(shardIndex, false));
         this.writeLatency = new LatencyRecorder(metrics.getRequestLatency(shardIndex, true));
     }
 
     ConnectionListener acceptClient(Connection connection, PortLimits limits) {
-        ClientSession session = new ClientSession(connection, this, limits);
+        ClientSession session =
+                new ClientSession(connection, this, limits, new SectionWriter(connection, outboundRing, shardIndex));
         sessions.add(session);
+        sessionsByNumber.put(connection.getNumber(), session);
         return session;
+    }
+
+    /** Drops the requests if either connection has closed. The client then closes the other one too. */
+    void receiveSection(SharedClientConnection source, long header, Slice frame) {
+        ClientSession session = findSession(source, header);
+        if (session != null && !source.isClosed()) {
+            sharedFrameCount++;
+            session.receiveSection(source, frame);
+        }
+    }
+
+    /** Tells a client that requests of its shared connection were lost. */
+    void resetSession(SharedClientConnection source, long header) {
+        ClientSession session = findSession(source, header);
+        if (session != null) {
+            session.resetConnection();
+        }
+    }
+
+    SharingPolicy getSharingPolicy() {
+        return sharingPolicy;
     }
 
     /** Runs waiting requests for one time slice. */
@@ -121,13 +153,16 @@ final class ClientSessions {
     }
 
     void tick(int utilizationPercent) {
-        sessions.removeIf(ClientSession::isClosed);
+        if (sessions.removeIf(ClientSession::isClosed)) {
+            sessionsByNumber.values().removeIf(ClientSession::isClosed);
+        }
         long nowNanos = System.nanoTime();
         long nowMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos);
+        sharingPolicy.updateSharing(nowNanos, requestCount, sharedFrameCount, utilizationPercent);
         int intervalMicros = frameIntervalPolicy.updateInterval(nowNanos, utilizationPercent);
         queueDelayMillis = 0;
         for (int index = 0; index < sessions.size(); index++) {
-            sessions.get(index).tick(nowMillis, intervalMicros);
+            sessions.get(index).tick(nowMillis, intervalMicros, sharingPolicy.getIntervalMicros());
             queueDelayMillis = Math.max(queueDelayMillis, sessions.get(index).getQueueDelayMillis(nowMillis));
         }
     }
@@ -148,12 +183,14 @@ final class ClientSessions {
 
     void addCounters(Map<String, Long> counters) {
         counters.put("client_requests", requestCount);
+        counters.put("shared_client_frames", sharedFrameCount);
         counters.put("client_time_slices_exhausted", exhaustedSliceCount);
         counters.put(CatalogAgent.BACKLOG_COUNTER, TimeUnit.NANOSECONDS.toMillis(backlogNanos));
     }
 
     void countFrame() {
         frameIntervalPolicy.countFrame();
+        sharingPolicy.countFrame();
     }
 
     void queueToRun(ClientSession session) {
@@ -304,6 +341,11 @@ final class ClientSessions {
             postedActions.add(action);
             shard.requestFlush();
         });
+    }
+
+    private @Nullable ClientSession findSession(SharedClientConnection source, long header) {
+        ClientSession session = sessionsByNumber.get(Sections.getValue(header));
+        return session != null && session.getUser().equals(source.getPeer()) ? session : null;
     }
 
     private void resumeRequests() {

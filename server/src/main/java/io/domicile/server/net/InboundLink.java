@@ -43,15 +43,19 @@ final class InboundLink implements ConnectionListener {
         connection.getChannel().config().setOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
     }
 
+    static void reportMalformedFrame(Connection connection, Slice frame) {
+        LOG.warn(
+                "Closing a connection of node {} after a malformed frame of {} bytes",
+                connection.getPeer().name(),
+                frame.getLength());
+    }
+
     @Override
     public void receiveFrame(Slice frame) throws ProtocolException {
         receivedCount++;
         if (!receiver.test(frame)) {
             counters.malformedFrames++;
-            LOG.warn(
-                    "Closing a connection of node {} after a malformed frame of {} bytes",
-                    connection.getPeer().name(),
-                    frame.getLength());
+            reportMalformedFrame(connection, frame);
             throw new ProtocolException("malformed frame");
         }
     }

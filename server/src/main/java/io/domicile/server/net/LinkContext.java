@@ -16,4 +16,5 @@ public record LinkContext(
         NodeTls tls,
         String secretFingerprint,
         IntConsumer refusalListener,
-        LeaseService leases) {}
+        LeaseService leases,
+        NodeIo io) {}

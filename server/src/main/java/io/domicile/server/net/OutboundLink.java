@@ -98,6 +98,13 @@ final class OutboundLink {
         this.lastProgressNanos = nextDialNanos;
     }
 
+    static void preventLateDelivery(Connection opened) {
+        // The kernel enforces the timeout too, so that it holds while this process is paused.
+        opened.getChannel().config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, PROGRESS_TIMEOUT_MILLIS);
+        // If this process ends, the kernel discards the unsent bytes. A successor would not know that they are pending.
+        opened.getChannel().config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+
     /** Sends {@code frame} at the next {@link #flush}, or drops it if too many bytes are unacknowledged. */
     void sendFrame(Slice frame) {
         if (pendingBytes >= maxPendingBytes) {
@@ -234,10 +241,7 @@ final class OutboundLink {
             opened.close();
             return;
         }
-        // The kernel enforces the timeout too, so that it holds while this process is paused.
-        opened.getChannel().config().setOption(EpollChannelOption.TCP_USER_TIMEOUT, PROGRESS_TIMEOUT_MILLIS);
-        // If this process ends, the kernel discards the unsent bytes. A successor would not know that they are pending.
-        opened.getChannel().config().setOption(ChannelOption.SO_LINGER, 0);
+        preventLateDelivery(opened);
         if (hasWindow) {
             window = new SendWindow(clock);
             opened.setRecordAdmission(window::tryAdmitRecord);

@@ -2,6 +2,7 @@ package io.domicile.server.net;
 
 import com.google.protobuf.ByteString;
 import io.domicile.core.host.Network;
+import io.domicile.protocol.Clock;
 import io.domicile.protocol.Topology;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.ConnectionKind;
@@ -19,6 +20,9 @@ public final class ShardConnections implements Network {
     private final ClientSessions clients;
     private final PeerLinks peers;
     private final BorderLinks border;
+    private final SharedPeerLinks sharedPeers;
+    private final NodeIo io;
+    private final ShardRings rings;
 
     /** Creates the connections of a shard, which dial the addresses in {@code topology}. */
     public ShardConnections(
@@ -27,17 +31,25 @@ public final class ShardConnections implements Network {
         this.clients = new ClientSessions(context, shard, auditor, metrics);
         this.peers = new PeerLinks(context, topology);
         this.border = new BorderLinks(context, topology, context.tls().border());
+        this.sharedPeers = new SharedPeerLinks(
+                context, topology, shard, nodeId -> peers.getBacklogMillis(nodeId) > 0, Clock.SYSTEM);
+        this.io = context.io();
+        this.rings = io.getRings(context.shardIndex());
+        rings.setReceiver(context.loop(), this::receiveSection, clients::resetSession);
     }
 
     /** Dials the nodes of {@code topology} from now on, and closes the links to removed ones. */
     public void updateTopology(Topology topology) {
         peers.updateTopology(topology);
+        sharedPeers.updateTopology(topology);
         border.updateTopology(topology);
     }
 
     @Override
     public void sendPeerFrame(int nodeId, Lane lane, Slice frame) {
-        peers.sendPeerFrame(nodeId, lane, frame);
+        if (lane != Lane.REPLICATION || !isSharing() || !sharedPeers.trySendFrame(nodeId, frame)) {
+            peers.sendPeerFrame(nodeId, lane, frame);
+        }
     }
 
     @Override
@@ -47,7 +59,10 @@ public final class ShardConnections implements Network {
 
     @Override
     public long getPendingMillis() {
-        return Math.max(peers.getPendingMillis(), border.getPendingMillis());
+        long ringMillis = Math.max(rings.inbound.getPendingMillis(), rings.outbound.getPendingMillis());
+        return Math.max(
+                Math.max(ringMillis, sharedPeers.getPendingMillis()),
+                Math.max(peers.getPendingMillis(), border.getPendingMillis()));
     }
 
     @Override
@@ -70,6 +85,16 @@ public final class ShardConnections implements Network {
     /** Accepts a connection to the border port. */
     public ConnectionListener acceptBorderConnection(Connection connection) {
         return border.acceptBorder(connection, shard);
+    }
+
+    /** Returns whether the shard's frames mostly use the node's shared connections. */
+    public boolean isSharing() {
+        return clients.getSharingPolicy().isSharing();
+    }
+
+    /** Returns whether the clients' frames are so far apart that the shard should poll less often. */
+    public boolean hasLongCycles() {
+        return clients.getSharingPolicy().hasLongCycles();
     }
 
     public void closeClientConnections() {
@@ -96,11 +121,16 @@ public final class ShardConnections implements Network {
         peers.flush();
         clients.flush();
         border.flush();
+        rings.finishCycle();
+        if (!rings.outbound.isEmpty()) {
+            io.requestCycle();
+        }
     }
 
     /** Drives timeouts, acknowledgements and redialling. Called every 10 ms. */
     public void tick(int utilizationPercent) {
         peers.tick();
+        sharedPeers.tick();
         clients.tick(utilizationPercent);
         border.tick();
     }
@@ -110,6 +140,7 @@ public final class ShardConnections implements Network {
         clients.addCounters(counters);
         peers.addCounters(counters);
         border.addCounters(counters);
+        counters.put("shared_peer_frames", sharedPeers.getSentFrameCount());
         return counters;
     }
 
@@ -119,5 +150,12 @@ public final class ShardConnections implements Network {
                 "client", clients.countConnections(),
                 "peer", peers.countConnections(),
                 "border", border.countConnections());
+    }
+
+    private void receiveSection(SharedConnection connection, long header, Slice body) {
+        switch (connection) {
+            case SharedClientConnection client -> clients.receiveSection(client, header, body);
+            case SharedPeerConnection peer -> sharedPeers.receiveSection(peer, header, body);
+        }
     }
 }

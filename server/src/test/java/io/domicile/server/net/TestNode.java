@@ -37,6 +37,7 @@ final class TestNode implements ShardInput, AutoCloseable {
     static final int BUDGET_BYTES = 16 << 20;
 
     final EventLoopGroup group = EventLoops.createGroup("test", 2);
+    final EventLoopGroup ioGroup = EventLoops.createGroup("test-io", 1);
     final EventLoop loop = group.next();
     final BlockingQueue<String> receivedFrames = new LinkedBlockingQueue<>();
     final BlockingQueue<Integer> refusingNodeIds = new LinkedBlockingQueue<>();
@@ -45,6 +46,8 @@ final class TestNode implements ShardInput, AutoCloseable {
             new ConnectionLimit("clients", MAX_CLIENT_COUNT),
             new MemoryBudget(BUDGET_BYTES, () -> this.budgetNanos),
             new TransferQueue());
+    final NodeIo io;
+    final LinkContext context;
     final ShardConnections connections;
 
     /** The clock of the memory budget. */
@@ -52,14 +55,22 @@ final class TestNode implements ShardInput, AutoCloseable {
 
     private final Topology topology;
     private final NodeTls tls;
+    private Runnable lastAnswer;
 
     TestNode(Topology topology, NodeTls tls) {
         this.topology = topology;
         this.tls = tls;
+        io = new NodeIo(
+                ioGroup.next(),
+                topology.findNode(tls.local().getIdentity().name())
+                        .map(Topology.Node::id)
+                        .orElse(-1),
+                topology.shardCount());
         // No test sends an order, so there is no audit log.
+        context = new LinkContext(
+                loop, group.next(), 0, tls, SECRET_FINGERPRINT, refusingNodeIds::add, new LeaseService(), io);
         connections = new ShardConnections(
-                new LinkContext(
-                        loop, group.next(), 0, tls, SECRET_FINGERPRINT, refusingNodeIds::add, new LeaseService()),
+                context,
                 topology,
                 new RequestAuditor(null, () -> topology, () -> true, null),
                 new NodeMetrics(0),
@@ -75,7 +86,12 @@ final class TestNode implements ShardInput, AutoCloseable {
                         () -> topology,
                         SECRET,
                         index -> loop,
-                        connection -> connections.acceptLocalConnection(connection, limits));
+                        connection -> connection.getHello().getIsShared()
+                                ? io.acceptConnection(connection, topology, limits)
+                                : connections.acceptLocalConnection(connection, limits));
+        if (!border) {
+            acceptor.acceptSharedConnections(io.getLoop());
+        }
         InetSocketAddress address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         return ((InetSocketAddress) acceptor.bind(group, address)
                         .syncUninterruptibly()
@@ -108,13 +124,20 @@ final class TestNode implements ShardInput, AutoCloseable {
     @Override
     public void receiveRequest(RequestView request, Role role, Responder responder) {
         ByteString value = ByteString.copyFrom(new byte[request.getScan().getLimit() << 10]);
-        responder.respond(new Slice()
+        Slice response = new Slice()
                 .wrap(Response.newBuilder()
                         .setCallId(request.getCallId())
                         .setScan(ScanResult.newBuilder()
                                 .addRecords(StoredRecord.newBuilder().setValue(value)))
                         .build()
-                        .toByteArray()));
+                        .toByteArray());
+        lastAnswer = () -> responder.respond(response);
+        lastAnswer.run();
+    }
+
+    /** Answers the last request again, in a later cycle as for a write. */
+    void repeatLastResponse() {
+        lastAnswer.run();
     }
 
     @Override
@@ -139,6 +162,7 @@ final class TestNode implements ShardInput, AutoCloseable {
 
     @Override
     public void close() {
+        ioGroup.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
         group.shutdownGracefully(0, 5, TimeUnit.SECONDS).syncUninterruptibly();
     }
 }
