@@ -106,6 +106,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [The CPU time and the tails of the client and the generator](client-cpu.md)
 - [The client's share of the tails, and many clients](client-tails.md)
 - [Fewer, larger transfers between clients and shards](client-transfers.md)
+- [An I/O thread and one connection per node](io-threads.md)
 - [Budgets for clients](client-budgets.md)
 - [HTTP throughput](http-throughput.md)
 - [Overload, hot customers and the loop's scheduler](overload.md)

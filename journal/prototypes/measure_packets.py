@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Runs `bank` with small values on `eu`, and prints packets, CPU time and latency per operation for each variant.
 
-A variant is a list of settings, such as `clientMicros=1000,peerMicros=500`, which the prototype reads from the file in
-DOMICILE_EXPERIMENT_FILE. Variants alternate within one run. Each lasts two windows, of which the second is measured.
+A variant is a list of settings, such as `c=1000,p=500`, which a build with frame-intervals.patch
+reads from the file in DOMICILE_EXPERIMENT_FILE. Other builds ignore it. Variants alternate within one run.
+Each lasts two windows, of which the second is measured.
 """
 
 import argparse
