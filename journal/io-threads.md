@@ -73,6 +73,9 @@ A shard uses the first bold row from 25% utilization, and the second from 50%. T
 | One caller: read p50; write p50 | 0.26; 1.47 | 0.25; 1.39, since nothing is shared |
 | 512 callers that wait for each answer: operations/s | 186,000 | **126,000** |
 
+The final build, with both policies, then had 0.53 packets and 34.6 µs on six nodes, and its clients 14.4 µs. The 512 callers reached 170,000 operations/s, against 189,000 on its parent.
+With three nodes at 192,000 operations/s, 22 moves/s and `eu-1` paused and restarted, `bank` held: the longest write took 0.84 s, and `done` 3.0 s at p99.
+
 ## Wrong guesses
 
 - **That a shard can see the harm to waiting callers.** It stopped sharing when its request rate fell by 30%, which missed the last row above. A tighter limit would not help: one
