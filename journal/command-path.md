@@ -38,6 +38,9 @@ Three further differences appeared in none of those seeds. A customer with lost 
 that meets a lock starts no drain, because the unfinished restore refuses new transactions anyway. The deferred responses of control steps now count toward the shard's
 memory for results.
 
+The move of one planted bug failed silently at first. Its old edit of the exception for scans had admitted every command to a quarantined customer, and the same edit
+in the new code admitted only scans. An edit that compiles is not yet one that its test detects.
+
 ## Cost
 
 The parent and the new command path ran `bank` at the same time on the same six CPUs of a busy machine: three nodes each, 30,000 customers, 40,000 operations/s, 40 s.
@@ -46,8 +49,9 @@ The parent and the new command path ran `bank` at the same time on the same six 
 |---|---|---|---|---|
 | 1 | 57.4 µs | 57.8 µs | 746 | 758 |
 | 2 | 57.4 µs | 57.8 µs | 747 | 747 |
+| 3 | 56.9 µs | 57.0 µs | 764 | 766 |
 
-Two equal builds differ by about 0.7% in this method, so it cannot tell this cost from none. A cached read still allocates nothing (`ReadAllocationTest`).
+The new path took 0.3 to 0.8% more CPU time. Two equal builds differ by about 0.7% in this method, but all three differences have one sign, so a small cost is likely. A cached read still allocates nothing (`ReadAllocationTest`).
 
 ## What remains
 
