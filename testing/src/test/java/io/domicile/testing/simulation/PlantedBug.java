@@ -313,9 +313,9 @@ enum PlantedBug {
             "false",
             Invariant.RESTORE),
     SERVICE_BEFORE_SEARCH(
-            List.of(
-                    new Edit("core.command.CommandAdmission", "SEARCH_PENDING.getMask()", "0"),
-                    new Edit("core.command.CommandAdmission", "ROLLBACK_NOT_SEARCHED.getMask()", "0")),
+            "core.command.CommandAdmission",
+            "commandMask & readAppliedState",
+            "commandMask & ~SEARCH_PENDING.getMask() & ~ROLLBACK_NOT_SEARCHED.getMask() & readAppliedState",
             Invariant.BALANCES),
     SEARCH_SKIPS_DEPARTED_PARTY(
             "client.internal.TransactionAuditor", ".setDepartedAfterTime(departedAfterTime)", "", Invariant.BALANCES),
