@@ -56,6 +56,11 @@ spread, but balance comes first. After growth by two nodes per region and a drai
 
 The default stays at six partitions per shard. More would give finer steps for leaderships, but the only measurement, with 64, cost 14 to 38% more time per write.
 
+## Result
+
+The same run with the new balancer and initial map moved no replica and reduced no capacity, although two of its servers lost 40% of their cores to the host. The p99 of the time to `done` fell from 37.5 s to 4.0 s.
+It is one run, and its build had other changes too. No run on real processes has yet reduced a capacity or refused a target; those rules ran only in the model of the tests.
+
 ## Changed tests
 
 | Test | Change |

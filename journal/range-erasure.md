@@ -40,6 +40,7 @@ One shard per node with 1.5 M customers, 20,000 operations/s and 30 moves/s, whi
 | 0.5.0 | 62 |
 | Deferred ranges, and statements of departed replicas | 5.8; 6.8, and 5.9; 8.1 |
 | The leader also asks a new holder at once | 4.7; 9.6 |
+| A repeated request keeps a waiting job, and a range is removed only once | 4.5; 6.6 |
 | Without a drain, 0.5.0 | 2.7 |
 
 After the first step, the drained node signed as fast as the others, and the whole tail was the new node. The leader asked it only with its next repeat, 2.5 s later, and it
@@ -49,6 +50,18 @@ What remains is the time until a new replica has the tombstone, up to 2.3 s: it 
 has never been trusted has confirmed no residence, and could skip the window. That was not built.
 
 The first planted bugs were not caught: with one customer, the partition's own erasure ended within the residence window and hid them. The test now has 100 customers per partition and a slow store.
+
+## Longer intervals between purges
+
+A purge could start 1.7 s after the previous one instead of 0.9 s, and still end within the residence window. Six nodes ran 1,500 operations/s and 4 moves/s, once with each interval.
+
+| Interval, s | Log commits, KB/s | Log erasure and maintenance, KB/s | Store, KB/s | Time to `done`, p99, s |
+|---|---|---|---|---|
+| 0.9 | 2,807 | 1,451 | 1,673 | 3.3 |
+| 1.7 | 2,824 | 1,344 | 4,435 | 3.4 |
+
+The store's figures prove nothing: they probably differ by whether the 50 s of a run held a checkpoint. In the log, nearly each erased entry has a block of its own, so more customers per purge share almost
+nothing. The saving was 2% of the bytes, and a slow purge would have had 0.8 s less slack. The interval stays.
 
 ## The first purge after a start
 
