@@ -59,6 +59,7 @@ with the erased party as unchecked, but the other customer is served. None of th
 | Copy the links to a record set without contents | Complete, but an erasure would need disk space and time in proportion to the customer's traffic. |
 
 A restore abroad, after a writer has left, is invisible to a repeat in the former jurisdiction, which reports the original commit.
+An export has no horizons, so an import of a customer who refuses unknown keys acts like its release.
 
 ## The check
 
@@ -67,6 +68,12 @@ It also watches the readers: no inquiry aborts a dropped decision, and no droppe
 
 Its first version passed everything, including four planted bugs. It read the placement from the encoded change, which omits an unchanged one, so it took every
 customer for absent. The planted bugs are why that was noticed.
+
+Two exemptions of `QuarantineChecker` became narrower with it. Any logged erasure had excused every later `unproven_copy` of its customer. Now only a recovery that
+has really deferred one does, until the release. Any transaction had excused a `partial_transaction` abroad. Now a search must have ordered it, for a link of that customer.
+
+A combined seed also showed a purge that stayed `erasing`. It had committed during a recovery's search, which then quarantined the customer, and an agent takes no snapshot of such a
+customer. The wait is right, because that history may be the operator's only way to correct the records. The liveness check allowed it for tracked moves, but not in headers.
 
 ## One entry point for stored results
 

@@ -528,15 +528,7 @@ final class Reconciliation {
         boolean hasErasure = erasure.isLocal() || (hasLocation(header, records) && !erasingJurisdictions.isEmpty());
         resolver.setProofs(copy.provesErasure(erasedIncarnations), copy.provesDeparture());
         CustomerResolver.Outcome outcome = resolver.resolve(hasErasure);
-        if (outcome == CustomerResolver.Outcome.ERASED && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
-            new ErasedLinks(header.getCommitTime())
-                    .keepLinks(
-                            customers.getStore(),
-                            digest,
-                            header.getCommitTime(),
-                            localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL),
-                            change);
-        }
+        recordDroppedEvidence(digest, header, outcome, change);
         if (Customers.isResident(change.getHeader())) {
             Placement.Builder resolved = change.getHeaderBuilder().getPlacementBuilder();
             copy.markUnprovenResident(resolved, hasErasure, evidence.getMoveAttempt(digest));
@@ -554,12 +546,6 @@ final class Reconciliation {
                 && !ResultStore.tryKeepCreationResult(customers.getStore(), digest, jurisdiction, change)
                 && awaitsRepair(digest)) {
             return false;
-        }
-        if (removesRecords
-                && header.getWork().getOpenDecisionCount() > 0
-                && localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL)) {
-            EvidenceHorizons.recordLostDecisions(
-                    change.getHeaderBuilder().getPlacementBuilder(), header.getCommitTime());
         }
         String hint = change.getHeader().getPlacement().getHintJurisdiction();
         // The home must know of a duplicate, or it would report an erasure as done while these records remain.
@@ -612,6 +598,19 @@ final class Reconciliation {
             case UNCHANGED -> {}
         }
         return true;
+    }
+
+    /** Makes a {@code change} that removes the records of {@code header} keep the links of an erasure, and record what it drops. */
+    private void recordDroppedEvidence(
+            Digest digest, CustomerHeader header, CustomerResolver.Outcome outcome, Change.Builder change) {
+        boolean hasHorizons = localShard.isLevelActive(FeatureSet.RELEASE_0_6_LEVEL);
+        if (outcome == CustomerResolver.Outcome.ERASED && localShard.isLevelActive(FeatureSet.RELEASE_0_5_LEVEL)) {
+            new ErasedLinks(header.getCommitTime())
+                    .keepLinks(customers.getStore(), digest, header.getCommitTime(), hasHorizons, change);
+        } else if (hasHorizons && change.getClear() && header.getWork().getOpenDecisionCount() > 0) {
+            EvidenceHorizons.recordLostDecisions(
+                    change.getHeaderBuilder().getPlacementBuilder(), header.getCommitTime());
+        }
     }
 
     /** The wait is limited, because no replica may have intact records, and one may never answer. */
