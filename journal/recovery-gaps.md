@@ -17,7 +17,7 @@ It took the links of the payer's next snapshot as proof of that. That snapshot f
 |---|---|
 | Record each partition's period between its last restore point before a recovery and its first one after it, and refuse a seed there | Chosen. It passed all three seeds by itself, and the error can name the best time. A repository of 0.5.0 has no such record. |
 | Refuse every time before the upgrade in a repository that has followed any recovery | Not built. It would take a week of restore points from a cluster whose recovery was a year ago. |
-| Let no snapshot after a recovery prove the absence of a part before it | Chosen too. It needs no record, so it covers the repositories of 0.5.0. Alone, it quarantines every customer for a time during the outage, which is safe and useless. |
+| Let no snapshot after a recovery prove the absence of a part before it | Chosen too. It needs no record, so it covers the repositories of 0.5.0: with the record switched off, the three seeds passed too. Alone, it quarantines every customer for a time during the outage, which is safe and useless. |
 | Refuse if any customer's state ends before a recovery | Not built. One customer who was quarantined a day before the recovery would block that whole day. |
 
 Two cases remained for a repository without the record, and each has a check in `SeedAudit`:
