@@ -30,7 +30,8 @@ None of the rejected ones was built.
 
 ## Limits
 
-Receipts are not in backups or exports. After a seed or 30 days, or with an edited input, a repeat still replaces no value, but creates deleted records again.
+A backup has the receipts, so a seed has exactly those of its records. They are a record kind of their own for that: replicas derive the journal's list of backed-up keys, and release 0.5.0 omits the run id from it.
+Exports lack receipts, and `backup restore` brings back none that a recovery has lost. Then, after 30 days, or with an edited input, a repeat still replaces no value, but creates deleted records again.
 
 ## Measurements
 

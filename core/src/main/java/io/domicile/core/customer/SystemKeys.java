@@ -37,7 +37,7 @@ public final class SystemKeys {
     /** The value is an encoded {@code ResumePoint}. */
     public static final ByteString RESUME_POINT = SystemRecordKind.RESUME_POINT.getPrefix();
 
-    /** The value is the last {@code Request.import_run_id}, in big-endian order. With a batch id appended, the key is that of a receipt, whose value is an encoded {@code ImportBatch}. */
+    /** The value is the last {@code Request.import_run_id}, in big-endian order. */
     public static final ByteString IMPORT_RUN = SystemRecordKind.IMPORT_RUN.getPrefix();
 
     /** It exists while a restore has dropped results that its later parts are to store again. */

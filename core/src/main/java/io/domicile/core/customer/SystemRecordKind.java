@@ -36,6 +36,7 @@ public enum SystemRecordKind {
     DROPPED_RESULTS('o', Backup.OMITTED, Export.OMITTED, Move.COPIED, Purge.KEPT, Restore.DROPPED),
     /** Stored data may have this code, which nothing reads. The row also applies to every code without a row. */
     RESERVED('p', Backup.OMITTED, Export.OMITTED, Move.COPIED, Purge.KEPT, Restore.UNEXPIRED),
+    IMPORT_RECEIPT('q', Backup.HISTORY, Export.OMITTED, Move.COPIED, Purge.KEPT, Restore.UNEXPIRED),
     REQUEST_ID_RESULT('r', Backup.OMITTED, Export.OMITTED, Move.COPIED, Purge.REDACTED, Restore.UNEXPIRED),
     SLOT_RESULT('s', Backup.OMITTED, Export.OMITTED, Move.COPIED, Purge.REDACTED, Restore.UNEXPIRED),
     INTENT('t', Backup.OMITTED, Export.OMITTED, Move.COPIED, Purge.KEPT, Restore.DROPPED),

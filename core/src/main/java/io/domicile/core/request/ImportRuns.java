@@ -3,6 +3,7 @@ package io.domicile.core.request;
 import com.google.protobuf.ByteString;
 import io.domicile.core.customer.RecordReader;
 import io.domicile.core.customer.SystemKeys;
+import io.domicile.core.customer.SystemRecordKind;
 import io.domicile.core.customer.UndoneWrites;
 import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.HeaderView;
@@ -92,8 +93,9 @@ final class ImportRuns {
         return isUndone || isReplaced ? null : receipt;
     }
 
+    /** The value of the record is the encoded {@code batch}. */
     private static ByteString createReceiptKey(ImportBatch batch) {
-        return SystemKeys.IMPORT_RUN.concat(encodeId(batch.getBatchId()));
+        return SystemRecordKind.IMPORT_RECEIPT.getPrefix().concat(encodeId(batch.getBatchId()));
     }
 
     private static ByteString encodeId(long id) {

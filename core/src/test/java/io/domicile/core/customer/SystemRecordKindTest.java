@@ -42,7 +42,7 @@ class SystemRecordKindTest {
         assertThat(SystemKeys.findBackedUpKey(resultKey)).isEqualTo(resultKey);
         assertThat(SystemKeys.findBackedUpKey(SystemKeys.FIRST)).isEqualTo(SystemKeys.FIRST_RESULT);
         assertThat(SystemKeys.findBackedUpKey(SystemKeys.RESUME_POINT.concat(userKey)))
-                .isEqualTo(SystemKeys.RESTORES);
+                .isEqualTo(SystemRecordKind.IMPORT_RECEIPT.getPrefix());
         assertThat(SystemKeys.findBackedUpKey(SystemKeys.END)).isNull();
     }
 }

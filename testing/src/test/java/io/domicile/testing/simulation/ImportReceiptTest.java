@@ -10,6 +10,8 @@ import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The receipt of an imported batch stays with its customer. */
 class ImportReceiptTest {
@@ -49,6 +51,25 @@ class ImportReceiptTest {
                             .getImportReceipt()
                             .getBatch())
                     .isEqualTo(overwrite);
+        });
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void seedHasReceiptOnlyWithItsRecords(boolean seedsAfterImport) {
+        BackupScript.run(backups -> {
+            FaultScript script = backups.script;
+            long timeBefore = backups.waitForRestorePoint(EU);
+            assertThat(script.call(EU, createWrite(script, 1, BATCH))).matches(Response::hasTransaction);
+            script.write(EU, "key", "changed");
+            long timeAfter = backups.waitForRestorePoint(EU);
+            backups.restoreJurisdiction(EU, seedsAfterImport ? timeAfter : timeBefore);
+
+            Response repeat = sendRepeat(script, EU, createWrite(script, 2, BATCH));
+
+            assertThat(repeat.getFailure().hasImportReceipt()).isEqualTo(seedsAfterImport);
+            assertThat(backups.readExactValues(EU, backups.waitForRestorePoint(EU)))
+                    .containsExactly(seedsAfterImport ? "changed" : "imported");
         });
     }
 
