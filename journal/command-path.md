@@ -25,6 +25,7 @@ Only the chosen designs were built. The others were rejected by reasoning.
 | The change and the response | One outcome per combination. | They are independent. That covers the command that proposes and waits, and the one that proposes and refuses. |
 | Location of the evaluators | In `core.command`. They use `core.move`, which uses `core.transaction`, whose evaluators need `Evaluation`: a package cycle. | `core.command` has only the shared rules. |
 | Location of `SystemRecordKind` and `PlacementTransition` | In `core.state`. `SystemKeys` and `Moves` need them, and are below it. | `core.customer` |
+| Class cycles | Merging the classes of each cycle, which would make central classes of `Partition` and `Customers`. | The lower class declares the interface that it needs, such as `Partition.Listener`, `QueuedGroup` and `PendingRewrite`. Several cycles came only from a constant or a static predicate, which moved. |
 | An illegal transition | `IllegalStateException`, which stops the node even in a request. | `IllegalArgumentException`, which fails only that request. |
 
 ## Verification
@@ -38,8 +39,8 @@ Three further differences appeared in none of those seeds. A customer with lost 
 that meets a lock starts no drain, because the unfinished restore refuses new transactions anyway. The deferred responses of control steps now count toward the shard's
 memory for results.
 
-The move of one planted bug failed silently at first. Its old edit of the exception for scans had admitted every command to a quarantined customer, and the same edit
-in the new code admitted only scans. An edit that compiles is not yet one that its test detects.
+Two planted bugs compiled after the change, but had lost their effect. One edit had admitted every command to a quarantined customer, and now admitted only scans.
+The other became two edits of one class, of which the harness keeps only the last. Both were corrected, and their tests detect them again.
 
 ## Cost
 
