@@ -148,7 +148,7 @@ class BatchWriter {
         boolean mayCreateRecords = run.mayCreateRecords(client, customerId);
         // A move refuses the pin but not the records, and a rejected line must write no record.
         if (batch.target().pinned()) {
-            pinCustomer(client.asBlocking(), customerId, home);
+            pinCustomer(client.asBlocking(), batch, home);
         }
         importKeys(client.asBlocking(), batch);
         if (batch.puts().isEmpty()) {
@@ -169,13 +169,15 @@ class BatchWriter {
         return outcome;
     }
 
-    /** The idempotency key keeps a repeated import from undoing a later re-home. */
-    private void pinCustomer(BlockingClient client, String customerId, String home) {
+    /** The idempotency key keeps the repeat of an input from undoing a later re-home. */
+    private void pinCustomer(BlockingClient client, Batch batch, String home) {
         client.rehome(
-                customerId,
+                batch.target().customerId(),
                 home,
                 true,
-                run.isOverwriting() ? RequestOptions.DEFAULT : RequestOptions.withIdempotencyKey("import/pin/" + home));
+                run.isOverwriting()
+                        ? RequestOptions.DEFAULT
+                        : RequestOptions.withIdempotencyKey("import/pin/%s/%x".formatted(home, batch.inputChecksum())));
     }
 
     private static void importKeys(BlockingClient client, Batch batch) {

@@ -31,8 +31,8 @@ public final class ConditionalPuts {
 
         TransactionResult readRecords(List<Operation> reads, RequestOptions options);
 
-        /** Returns whether the record with {@code key} exists, and expires at {@code deadline}. */
-        boolean hasDeadline(String key, Instant deadline);
+        /** Returns whether the record with {@code key} exists and has {@code deadline}, which is null if it must not expire. */
+        boolean hasDeadline(String key, @Nullable Instant deadline);
     }
 
     /** The reason for which a record was not written. */
@@ -141,10 +141,9 @@ public final class ConditionalPuts {
     }
 
     private void keepRecord(Put put, StoredState state) {
-        Instant deadline = put.deadline();
         if (state.version() == 0) {
             conflictsByKey.put(put.key(), Conflict.POSSIBLY_DELETED);
-        } else if (put.value().equals(state.value()) && (deadline == null || access.hasDeadline(put.key(), deadline))) {
+        } else if (put.value().equals(state.value()) && access.hasDeadline(put.key(), put.deadline())) {
             unchangedCount++;
         } else {
             conflictsByKey.put(put.key(), Conflict.OTHER_VALUE);

@@ -2,6 +2,7 @@ package io.domicile.cli.transfer;
 
 import io.domicile.cli.transfer.ConditionalPuts.Outcome;
 import io.domicile.client.Condition;
+import io.domicile.client.Contents;
 import io.domicile.client.DomicileClient;
 import io.domicile.client.DomicileException;
 import io.domicile.client.Operation;
@@ -11,16 +12,20 @@ import io.domicile.client.ScanQuery;
 import io.domicile.client.TransactionResult;
 import io.domicile.protocol.Digest;
 import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.wire.Failure;
 import io.domicile.protocol.wire.ImportBatch;
 import io.domicile.protocol.wire.Request;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The record writes of one run of {@code import}. Thread-safe. Three rules keep it from undoing another writer's acknowledged write:
@@ -127,6 +132,7 @@ public final class ImportRun {
         private final String customerId;
         private final Digest digest;
         private final long batchId;
+        private final Map<Contents, Optional<Instant>> deadlinesByKey = new HashMap<>();
 
         BatchAccess(DomicileClient client, String customerId, long batchId) {
             this.client = client;
@@ -167,15 +173,23 @@ public final class ImportRun {
             return requestRunner.apply(() -> client.asBlocking().transact(customerId, reads, options));
         }
 
+        /** Only a scan returns deadlines. The following records come along, since a batch's keys are usually consecutive. */
         @Override
-        public boolean hasDeadline(String key, Instant deadline) {
-            return client
-                    .asBlocking()
-                    .scan(customerId, ScanQuery.ofPrefix(key).withLimit(1).withKeysOnly(true))
+        public boolean hasDeadline(String key, @Nullable Instant deadline) {
+            Contents keyBytes = Contents.ofUtf8(key);
+            if (!deadlinesByKey.containsKey(keyBytes)) {
+                readDeadlines(ScanQuery.ofPrefix(key).withLimit(1));
+                readDeadlines(ScanQuery.ofPrefix("").withAfterKey(keyBytes).withLimit(Limits.MAX_OPERATIONS));
+            }
+            Optional<Instant> expected = Optional.ofNullable(deadline).map(time -> time.truncatedTo(ChronoUnit.MILLIS));
+            return expected.equals(deadlinesByKey.get(keyBytes));
+        }
+
+        private void readDeadlines(ScanQuery query) {
+            client.asBlocking()
+                    .scan(customerId, query.withKeysOnly(true))
                     .records()
-                    .stream()
-                    .flatMap(entry -> entry.deadline().stream())
-                    .anyMatch(stored -> Duration.between(stored, deadline).toMillis() == 0);
+                    .forEach(entry -> deadlinesByKey.put(entry.key(), entry.deadline()));
         }
     }
 }

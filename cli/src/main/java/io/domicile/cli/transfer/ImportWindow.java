@@ -70,6 +70,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
      * @param idempotencyKeys those of {@code lineNumbers} and of lines that a later batch overrides; they precede the transaction
      * @param digests field {@code digest} of the lines with this target in the window
      * @param hasMoreKeys a later batch has idempotency keys of the customer
+     * @param inputChecksum that of the window
      */
     record Batch(
             Target target,
@@ -79,14 +80,24 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             LongSummaryStatistics versions,
             List<IdempotencyKey> idempotencyKeys,
             Set<String> digests,
-            boolean hasMoreKeys) {
+            boolean hasMoreKeys,
+            long inputChecksum) {
         /** Returns whether a customer that this batch creates lacks idempotency keys of the input. */
         boolean awaitsKeys() {
             return hasMoreKeys || !idempotencyKeys.isEmpty();
         }
 
         private Batch copyWithMoreKeys() {
-            return new Batch(target, puts, lineNumbers, lineNumbersByKey, versions, idempotencyKeys, digests, true);
+            return new Batch(
+                    target,
+                    puts,
+                    lineNumbers,
+                    lineNumbersByKey,
+                    versions,
+                    idempotencyKeys,
+                    digests,
+                    true,
+                    inputChecksum);
         }
 
         /** Returns an empty batch of the same target and window. */
@@ -99,7 +110,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                     versions,
                     new ArrayList<>(),
                     digests,
-                    hasMoreKeys);
+                    hasMoreKeys,
+                    inputChecksum);
         }
 
         long countBytes() {
@@ -177,7 +189,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
             }
         }
         List<Batch> batches = new ArrayList<>();
-        groups.forEach(group -> addBatches(group.getFirst().target(), group, batches));
+        groups.forEach(group -> addBatches(group.getFirst().target(), group, input.getChecksum(), batches));
         markBatchesBeforeKeys(batches);
         return new ImportWindow(batches, rejections, input.getLineCount(), input.getChecksum());
     }
@@ -340,7 +352,7 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
         }
     }
 
-    private static void addBatches(Target target, List<Entry> entries, List<Batch> batches) {
+    private static void addBatches(Target target, List<Entry> entries, long inputChecksum, List<Batch> batches) {
         Map<String, List<Long>> lineNumbersByKey = new HashMap<>();
         LongSummaryStatistics versions = entries.stream()
                 .filter(entry -> entry.getKey() != null)
@@ -356,7 +368,8 @@ record ImportWindow(List<Batch> batches, List<Rejection> rejections, long lineCo
                 versions,
                 new ArrayList<>(),
                 digests,
-                entries.getLast().hasMoreKeys());
+                entries.getLast().hasMoreKeys(),
+                inputChecksum);
         batches.add(batch);
         long byteCount = 0;
         // By the number of the overriding line. Its batch reports the overridden ones too.

@@ -36,7 +36,7 @@ final class ImportRuns {
             return null;
         }
         long lastRunId = readLastRunId(reader);
-        ImportReceipt receipt = findReceipt(reader, request.getImportBatch());
+        ImportReceipt receipt = request.hasImportBatch() ? findReceipt(reader, request.getImportBatch()) : null;
         Failure.Builder failure = Failure.newBuilder().setCode(FailureCode.FAILURE_CODE_CONDITION_FAILED);
         if (receipt != null) {
             return failure.setDetail("an import has written these lines")
@@ -64,8 +64,8 @@ final class ImportRuns {
                 Limits.REQUEST_ID_RETENTION_MILLIS,
                 header,
                 change);
-        ImportBatch batch = request.getImportBatch();
-        if (batch != null) {
+        if (request.hasImportBatch()) {
+            ImportBatch batch = request.getImportBatch();
             writeRecord(createReceiptKey(batch), batch.toByteString(), RECEIPT_RETENTION_MILLIS, header, change);
         }
     }
@@ -77,9 +77,9 @@ final class ImportRuns {
                 : 0;
     }
 
-    private static @Nullable ImportReceipt findReceipt(RecordReader reader, @Nullable ImportBatch batch) {
+    private static @Nullable ImportReceipt findReceipt(RecordReader reader, ImportBatch batch) {
         RecordView record = new RecordView();
-        if (batch == null || !reader.readRecord(Slice.copyOf(createReceiptKey(batch)), record)) {
+        if (!reader.readRecord(Slice.copyOf(createReceiptKey(batch)), record)) {
             return null;
         }
         ImportReceipt receipt = ImportReceipt.newBuilder()

@@ -52,6 +52,7 @@ public final class RequestView {
 
     private static final Parser<Request> PARSER = DiscardUnknownFieldsParser.wrap(Request.parser());
 
+    private static final Parser<ImportBatch> BATCH_PARSER = DiscardUnknownFieldsParser.wrap(ImportBatch.parser());
     private static final Parser<TransactionPart> PART_PARSER =
             DiscardUnknownFieldsParser.wrap(TransactionPart.parser());
     private static final int OPERATION_TAG = (Transaction.OPERATIONS_FIELD_NUMBER << 3) | LENGTH_DELIMITED;
@@ -274,8 +275,12 @@ public final class RequestView {
         return importRunId;
     }
 
-    public @Nullable ImportBatch getImportBatch() {
-        return importBatch;
+    public boolean hasImportBatch() {
+        return importBatch != null;
+    }
+
+    public ImportBatch getImportBatch() {
+        return importBatch != null ? importBatch : ImportBatch.getDefaultInstance();
     }
 
     public long getReplacedImportRunId() {
@@ -485,7 +490,7 @@ public final class RequestView {
         if (importBatch != null) {
             throw new MalformedMessageException("a request has two import batches");
         }
-        return readNestedMessage(tag).parseMessage(ImportBatch.parser());
+        return readNestedMessage(tag).parseMessage(BATCH_PARSER);
     }
 
     private Slice readNestedMessage(int tag) {

@@ -277,6 +277,32 @@ class ImportExportIT {
     }
 
     @Test
+    void rejectsLineWithoutDeadlineOfStoredRecord() throws IOException {
+        String line = formatLine("us:expiring", "us-1", "key", "value");
+        runImport(List.of(line.replace("}", ",\"expires_at\":\"2999-01-01T00:00:00Z\"}")))
+                .requireSuccess();
+
+        assertThat(runImport(List.of(line)).stderr())
+                .contains("line 1: the record exists with another value or deadline");
+    }
+
+    @Test
+    void newInputPinsCustomerAgain() throws IOException {
+        String pinLine = "{\"customer\": \"us:pinned-twice\", \"home\": \"us-1\", \"pinned\": true}";
+        runImport(List.of(pinLine)).requireSuccess();
+        try (DomicileClient client = CLUSTER.openClient("us-1")) {
+            client.asBlocking().rehome("us:pinned-twice", "us-2", false, RequestOptions.DEFAULT);
+
+            runImport(List.of(pinLine, formatLine("us:pinned-twice", "us-1", "key", "value")))
+                    .requireSuccess();
+
+            assertThat(client.asBlocking().locate("us:pinned-twice"))
+                    .returns("us-1", Placement::home)
+                    .returns(true, Placement::pinned);
+        }
+    }
+
+    @Test
     void resumedOverwriteSkipsLinesThatItsCheckpointLacks() throws IOException {
         List<String> lines = List.of(formatLine("us:resumed", "us-1", "key", "imported"));
         Path checkpoint = directory.resolve("checkpoint");
