@@ -67,4 +67,5 @@ It is one run, and its build had other changes too. No run on real processes has
 |---|---|
 | `NodeCapacityTest` | Its slow nodes now also have a higher cost, and it expects the new amounts and times. |
 | `BalancerTest.convergesAfterRandomEditsAndFailures` | It waits for the minute after an outage. |
+| `ReplacedDiskTest` | Two setups wait until the balancer has finished, which now pauses for erasures and after outages. Their checks are unchanged. |
 | `InterruptedSearchIT` | It selects customers by all three replicas, which the first one no longer determines. |

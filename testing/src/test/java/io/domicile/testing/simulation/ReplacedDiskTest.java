@@ -102,6 +102,9 @@ class ReplacedDiskTest {
 
             peer.release();
             editMap(script, editor, topology -> MapEdits.resumeNode(topology, peer.machine.name));
+            // Balancing resumes one minute after the outage of the node's region.
+            script.waitUntil(() -> !script.listGroups(peer).isEmpty());
+            script.runForMillis(15_000);
 
             assertThat(script.listGroups(peer)).isNotEmpty();
             assertThat(script.getCounter(peer, STALE_DISKS_COUNTER)).isZero();
@@ -215,7 +218,7 @@ class ReplacedDiskTest {
         node.release();
     }
 
-    /** Returns the new node once the balancer has moved replicas to it. */
+    /** Returns the new node once the balancer has moved half of the replicas to it. */
     private static SimulatedNode addNode(FaultScript script, MapEditor editor, Machine spare) {
         Cluster cluster = script.cluster;
         NodeAddress address = new NodeAddress(spare.name, spare.name, 1, 2, 3);
@@ -223,7 +226,7 @@ class ReplacedDiskTest {
         script.waitUntil(() -> cluster.listNodes(EU).getLast().machine.equals(spare));
         SimulatedNode node = cluster.listNodes(EU).getLast();
         script.waitUntil(
-                () -> !cluster.maps.getTopology().listPartitions(node.nodeId).isEmpty()
+                () -> cluster.maps.getTopology().listPartitions(node.nodeId).size() >= FaultScript.PARTITION_COUNT / 2
                         && cluster.maps.findUnfinishedChange(cluster.nodes) == null);
         return node;
     }
