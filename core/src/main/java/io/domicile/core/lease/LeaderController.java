@@ -198,7 +198,7 @@ final class LeaderController {
         leader.startTransfer(voter.id());
         groupLoads.observeGroup(group);
         nextShedMillis = nowMillis + SHED_STEP_MILLIS;
-        if (handover.reason() == Reason.QUEUE || group.getHome() == localShard.getRegion()) {
+        if (group.getHome() == localShard.getRegion()) {
             if (nowMillis - lastShedMillis >= backoffMillis + RELAPSE_MILLIS
                     && nowMillis - lastReturnMillis >= RELAPSE_MILLIS) {
                 backoffMillis = LeaderPolicy.MIN_BACKOFF_MILLIS;
@@ -251,7 +251,7 @@ final class LeaderController {
                 nowMillis - lastShedMillis,
                 backoffMillis,
                 nowMillis - lastReturnMillis,
-                groupLoads.getLedGroups().stream().anyMatch(group -> group.getHome() != localShard.getRegion()));
+                groupLoads.getLedGroups().stream().anyMatch(group -> group.getHome() != localShard.getRegion() && groupLoads.getWeight(group) > 0));
         for (AwayGroup away : LeaderPolicy.planReturns(snapshot, awayGroups, history)) {
             RaftGroup group = getGroup(away.id());
             requestedGroups.add(group);

@@ -82,7 +82,7 @@ final class LeaderPolicy {
     /**
      * What paces the return of groups.
      *
-     * @param sinceShedMillis since the shard handed a group over because of its queue
+     * @param sinceShedMillis since the shard handed one of its own groups over
      * @param backoffMillis how long it then takes none back
      * @param sinceReturnMillis since it last took one back
      * @param leadsForeignGroup it leads a group of another region, whose home may wait for the same reason
@@ -93,6 +93,7 @@ final class LeaderPolicy {
     private final ShardLoad local;
     private final LoadForecast forecast;
     private final List<LedGroup> ledGroups;
+ private final boolean leadsForeignGroup;
     private final List<Handover> handovers = new ArrayList<>();
 
     private LeaderPolicy(LoadSnapshot snapshot, List<LedGroup> groups) {
@@ -100,6 +101,7 @@ final class LeaderPolicy {
         local = snapshot.local();
         forecast = new LoadForecast(snapshot);
         ledGroups = new ArrayList<>(groups);
+ leadsForeignGroup = groups.stream().anyMatch(group -> !isAtHome(group) && group.weight() >= MIN_WEIGHT);
     }
 
     /** Returns the handovers of {@code groups} that should start now, for the first of {@code reasons} that yields any. */
@@ -144,8 +146,7 @@ final class LeaderPolicy {
         }
         double percent = forecast.predictAfterShift(leader, local, group.weight());
         boolean mayProbe = history.sinceShedMillis() >= PROBE_BACKOFF_FACTOR * history.backoffMillis()
-                || history.leadsForeignGroup()
-                || (history.backoffMillis() == MIN_BACKOFF_MILLIS && percent < MAX_SEVERE_TARGET_PERCENT);
+                || (history.leadsForeignGroup() && local.utilizationPercent() < MAX_RETURN_PERCENT) || (history.backoffMillis() == MIN_BACKOFF_MILLIS && percent < MAX_SEVERE_TARGET_PERCENT);
         return percent <= Math.clamp(forecast.predictPercent(leader), MAX_TARGET_PERCENT, MAX_RETURN_PERCENT)
                 || (mayProbe
                         && !local.isSlow()
@@ -204,7 +205,9 @@ final class LeaderPolicy {
                         && relievesLoop
                         && gainPercent >= MIN_TAKEOVER_GAIN_PERCENT
                         && !(target.hasQueue() && target.utilizationPercent() > local.utilizationPercent());
-            case QUEUE -> relievesLoop && canAbsorbQueue(target, handover.predictedPercent());
+            // A shard that exchanges its own group for a foreign one would take it back, and never settle.
+case QUEUE -> relievesLoop && canAbsorbQueue(target, handover.predictedPercent())
+ && (!isAtHome(group) || !leadsForeignGroup || snapshot.queuedMillis() >= URGENT_QUEUE_MILLIS || local.queueDelayMillis() >= SEVERE_DELAY_MILLIS);
             // Every commit waits for a slow log that the quorum needs, whichever replica leads.
             case SLOWNESS ->
                 (hasAllVoters || snapshot.hasSlowLoop())
@@ -227,8 +230,7 @@ final class LeaderPolicy {
     private boolean canAbsorbQueue(ShardLoad target, double predictedPercent) {
         if (local.queueDelayMillis() >= SEVERE_DELAY_MILLIS || local.isOverloaded()) {
             return (!target.hasQueue() || SEVERE_DELAY_RATIO * target.queueDelayMillis() < local.queueDelayMillis())
-                    && !target.isSaturated()
-                    && predictedPercent < MAX_SEVERE_TARGET_PERCENT;
+                    && forecast.predictPercent(target) < MAX_URGENT_TARGET_PERCENT && predictedPercent < MAX_SEVERE_TARGET_PERCENT;
         }
         return !target.hasQueue()
                 && (predictedPercent < MAX_TARGET_PERCENT

@@ -9,6 +9,9 @@ final class LoadForecast {
     /** A shard's estimate of its cost is poor while it leads few groups, so it counts only within this factor of another's. */
     private static final double MAX_COST_RATIO = 2;
 
+    /** A starved shard that serves requests has shown that they cost it more. */
+    private static final double MAX_MEASURED_COST_RATIO = 4;
+
     private final LoadSnapshot snapshot;
     private final List<Shift> shifts;
 
@@ -38,7 +41,7 @@ final class LoadForecast {
         double costPercent = Math.clamp(
                 to.groupCostPercent() * rateRatio,
                 from.groupCostPercent() / MAX_COST_RATIO,
-                from.groupCostPercent() * MAX_COST_RATIO);
+                from.groupCostPercent() * (to.groupRequestRate() > 0 ? MAX_MEASURED_COST_RATIO : MAX_COST_RATIO));
         return to.utilizationPercent() + gainedWeight * costPercent;
     }
 

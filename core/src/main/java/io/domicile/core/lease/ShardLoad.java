@@ -57,10 +57,6 @@ record ShardLoad(
         return queueDelayMillis >= MIN_QUEUE_DELAY_MILLIS;
     }
 
-    boolean isSaturated() {
-        return utilizationPercent >= SATURATED_PERCENT;
-    }
-
     String describeLoad() {
         return "node id " + nodeId + " (utilization " + utilizationPercent + "%, " + Math.round(groupCostPercent)
                 + "% per group of " + groupRequestRate + " requests/s, queueing delay " + queueDelayMillis + " ms"

@@ -45,7 +45,7 @@ class LeaderPolicyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"70, 40, 2", "90, 15, 1", "70, 60, 0", "100, 0, 0"})
+    @CsvSource({"70, 40, 2", "89, 15, 1", "90, 15, 0", "70, 60, 0", "100, 0, 0"})
     void longDelayMovesMoreGroupsToAnyVoterWithAFarShorterOne(
             int targetPercent, long targetDelayMillis, int expectedCount) {
         addPeer(createLoad(0, 100, 200));
