@@ -251,7 +251,9 @@ final class LeaderController {
                 nowMillis - lastShedMillis,
                 backoffMillis,
                 nowMillis - lastReturnMillis,
-                groupLoads.getLedGroups().stream().anyMatch(group -> group.getHome() != localShard.getRegion() && groupLoads.getWeight(group) > 0));
+                groupLoads.getLedGroups().stream()
+                        .anyMatch(
+                                group -> group.getHome() != localShard.getRegion() && groupLoads.getWeight(group) > 0));
         for (AwayGroup away : LeaderPolicy.planReturns(snapshot, awayGroups, history)) {
             RaftGroup group = getGroup(away.id());
             requestedGroups.add(group);

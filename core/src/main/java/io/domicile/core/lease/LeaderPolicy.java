@@ -41,6 +41,9 @@ final class LeaderPolicy {
     /** Divides a home's backoff if the leader is overloaded, or if an exchange of groups would not raise the home's load. */
     private static final int RELIEF_BACKOFF_DIVISOR = 4;
 
+    /** The backoff of a home that has room for a group of a saturated leader. */
+    private static final long MIN_RELIEF_BACKOFF_MILLIS = 1_000;
+
     /** A home takes a group from a busier leader up to this utilization. */
     private static final int MAX_RETURN_PERCENT = 95;
 
@@ -93,7 +96,7 @@ final class LeaderPolicy {
     private final ShardLoad local;
     private final LoadForecast forecast;
     private final List<LedGroup> ledGroups;
- private final boolean leadsForeignGroup;
+    private final boolean leadsForeignGroup;
     private final List<Handover> handovers = new ArrayList<>();
 
     private LeaderPolicy(LoadSnapshot snapshot, List<LedGroup> groups) {
@@ -101,7 +104,7 @@ final class LeaderPolicy {
         local = snapshot.local();
         forecast = new LoadForecast(snapshot);
         ledGroups = new ArrayList<>(groups);
- leadsForeignGroup = groups.stream().anyMatch(group -> !isAtHome(group) && group.weight() >= MIN_WEIGHT);
+        leadsForeignGroup = groups.stream().anyMatch(group -> !isAtHome(group) && group.weight() >= MIN_WEIGHT);
     }
 
     /** Returns the handovers of {@code groups} that should start now, for the first of {@code reasons} that yields any. */
@@ -141,12 +144,17 @@ final class LeaderPolicy {
         long backoffMillis = leader.isOverloaded() || history.leadsForeignGroup()
                 ? Math.max(MIN_BACKOFF_MILLIS, history.backoffMillis() / RELIEF_BACKOFF_DIVISOR)
                 : history.backoffMillis();
+        double percent = forecast.predictAfterShift(leader, local, group.weight());
+        // The leader would otherwise pass the group to the third voter, which would displace one of that voter's own.
+        if (leader.hasQueue() && leader.utilizationPercent() > MAX_RETURN_PERCENT && percent <= MAX_RETURN_PERCENT) {
+            backoffMillis = MIN_RELIEF_BACKOFF_MILLIS;
+        }
         if (local.hasQueue() || defersTo(local, leader) || history.sinceShedMillis() < backoffMillis) {
             return false;
         }
-        double percent = forecast.predictAfterShift(leader, local, group.weight());
         boolean mayProbe = history.sinceShedMillis() >= PROBE_BACKOFF_FACTOR * history.backoffMillis()
-                || (history.leadsForeignGroup() && local.utilizationPercent() < MAX_RETURN_PERCENT) || (history.backoffMillis() == MIN_BACKOFF_MILLIS && percent < MAX_SEVERE_TARGET_PERCENT);
+                || (history.leadsForeignGroup() && local.utilizationPercent() < MAX_RETURN_PERCENT)
+                || (history.backoffMillis() == MIN_BACKOFF_MILLIS && percent < MAX_SEVERE_TARGET_PERCENT);
         return percent <= Math.clamp(forecast.predictPercent(leader), MAX_TARGET_PERCENT, MAX_RETURN_PERCENT)
                 || (mayProbe
                         && !local.isSlow()
@@ -206,8 +214,13 @@ final class LeaderPolicy {
                         && gainPercent >= MIN_TAKEOVER_GAIN_PERCENT
                         && !(target.hasQueue() && target.utilizationPercent() > local.utilizationPercent());
             // A shard that exchanges its own group for a foreign one would take it back, and never settle.
-case QUEUE -> relievesLoop && canAbsorbQueue(target, handover.predictedPercent())
- && (!isAtHome(group) || !leadsForeignGroup || snapshot.queuedMillis() >= URGENT_QUEUE_MILLIS || local.queueDelayMillis() >= SEVERE_DELAY_MILLIS);
+            case QUEUE ->
+                relievesLoop
+                        && canAbsorbQueue(target, handover.predictedPercent())
+                        && (!isAtHome(group)
+                                || !leadsForeignGroup
+                                || snapshot.queuedMillis() >= URGENT_QUEUE_MILLIS
+                                || local.queueDelayMillis() >= SEVERE_DELAY_MILLIS);
             // Every commit waits for a slow log that the quorum needs, whichever replica leads.
             case SLOWNESS ->
                 (hasAllVoters || snapshot.hasSlowLoop())
@@ -230,7 +243,8 @@ case QUEUE -> relievesLoop && canAbsorbQueue(target, handover.predictedPercent()
     private boolean canAbsorbQueue(ShardLoad target, double predictedPercent) {
         if (local.queueDelayMillis() >= SEVERE_DELAY_MILLIS || local.isOverloaded()) {
             return (!target.hasQueue() || SEVERE_DELAY_RATIO * target.queueDelayMillis() < local.queueDelayMillis())
-                    && forecast.predictPercent(target) < MAX_URGENT_TARGET_PERCENT && predictedPercent < MAX_SEVERE_TARGET_PERCENT;
+                    && forecast.predictPercent(target) < MAX_URGENT_TARGET_PERCENT
+                    && predictedPercent < MAX_SEVERE_TARGET_PERCENT;
         }
         return !target.hasQueue()
                 && (predictedPercent < MAX_TARGET_PERCENT
