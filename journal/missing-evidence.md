@@ -59,7 +59,8 @@ with the erased party as unchecked, but the other customer is served. None of th
 | Copy the links to a record set without contents | Complete, but an erasure would need disk space and time in proportion to the customer's traffic. |
 
 A restore abroad, after a writer has left, is invisible to a repeat in the former jurisdiction, which reports the original commit.
-An export has no horizons, so an import of a customer who refuses unknown keys acts like its release.
+An export has no horizons. An independent test showed that a retry paid twice after an export and import, so `export` now rejects a customer who refuses unknown keys.
+`backup export` does not, since it is the way to get records back for a restore.
 
 ## The check
 

@@ -4,18 +4,22 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.command.CommandEvaluator;
 import io.domicile.core.command.Evaluation;
 import io.domicile.core.command.ResponseWriter;
+import io.domicile.core.customer.EvidenceHorizons;
+import io.domicile.core.customer.Failures;
 import io.domicile.core.customer.RecordReader;
 import io.domicile.core.expiry.RecordExpirer;
 import io.domicile.core.feed.CustomerChangeReader;
 import io.domicile.core.move.MoveDriver;
 import io.domicile.core.routing.OwnedCustomer;
 import io.domicile.core.runtime.LocalShard;
+import io.domicile.core.state.Customers;
 import io.domicile.protocol.FeatureSet;
 import io.domicile.protocol.codec.ProtoWriter;
 import io.domicile.protocol.codec.RecordView;
 import io.domicile.protocol.codec.RequestView;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.Failure;
+import io.domicile.protocol.wire.FailureCode;
 import io.domicile.protocol.wire.Placement;
 import io.domicile.protocol.wire.PlacementResult;
 import io.domicile.protocol.wire.Request;
@@ -62,6 +66,11 @@ final class ReadEvaluator implements CommandEvaluator {
     public Evaluation evaluate(OwnedCustomer customer, RequestView request, Evaluation evaluation) {
         if (request.hasTransaction()) {
             evaluateTransaction(customer, request, evaluation.getResponse());
+        } else if (request.hasScan() && exportsIncompleteKeys(customer, request)) {
+            return evaluation.reply(Failures.create(
+                    FailureCode.FAILURE_CODE_RECORDS_DAMAGED,
+                    "a restore has lost idempotency keys of the customer, so a retry could take effect again after an import;"
+                            + " wait until they have expired, run 'customer release', or pass --include-quarantined"));
         } else if (request.hasScan()) {
             if (!tryWritePage(customer, request, evaluation.getResponse())) {
                 customer.requestNextStep();
@@ -86,6 +95,15 @@ final class ReadEvaluator implements CommandEvaluator {
         } else if (request.readsCustomerChanges()) {
             customerChanges.readChanges(request.toMessage());
         }
+    }
+
+    /** An export has no horizons, so the imported customer would not refuse the lost keys. */
+    private static boolean exportsIncompleteKeys(OwnedCustomer customer, RequestView request) {
+        return request.getScan().getIncludesIdempotencyKeys()
+                && Customers.isResident(customer.getPlacement())
+                && EvidenceHorizons.refusesUnknownKeys(
+                        customer.getPlacement(), customer.getNextHeader().getWatermarkMillis())
+                && !request.toMessage().getScan().getAllowsGap();
     }
 
     /** Returns false if the scan has done one step of its work, and must run again. */

@@ -15,6 +15,7 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.RequestId;
 import io.domicile.protocol.wire.Response;
+import io.domicile.protocol.wire.Scan;
 import io.domicile.storage.disk.SimulatedDisk;
 import io.domicile.testing.simulation.PlantedBug.Edit;
 import java.nio.file.Path;
@@ -61,6 +62,25 @@ class MissingEvidenceTest {
             TransactionSearchTest.skipTime(script, Duration.ofHours(8));
 
             assertThat(sendAdd(transfers, US, "new")).matches(Response::hasTransaction);
+        });
+    }
+
+    @Test
+    void refusesExportWithoutLostKeysUnlessItIncludesQuarantinedCustomers() {
+        runAfterLossOfKey(transfers -> {
+            Request.Builder export = transfers
+                    .payee
+                    .createRequest()
+                    .setScan(Scan.newBuilder().setExportCursor(ByteString.EMPTY).setIncludesIdempotencyKeys(true));
+            assertThat(ExpirySteps.sendRequest(transfers.script, export.build())
+                            .getFailure()
+                            .getDetail())
+                    .contains("has lost idempotency keys", "--include-quarantined");
+
+            export.getScanBuilder().setAllowsGap(true);
+
+            assertThat(ExpirySteps.sendRequest(transfers.script, export.build()))
+                    .matches(Response::hasScan);
         });
     }
 
