@@ -14,15 +14,18 @@ The predecessors' times prove that no change is missing. Otherwise the agent tak
 
 **Tests.** `RestoreConsistencyTest.absentAgentKeepsStatesBetweenTwoGroupRestores` failed before. `AbsentAgentRestoreTest` has the gap, a purge in place of the first restore, the limit and the erasure of the steps. It also checks that no step or gap is stored before `upgrade finalize`.
 
+**Second fix.** After one large or unfinished restore, the snapshot ended the chain's exact times at the last write, however long before the restore that was. The first step has the times of the restore and of its
+predecessor, and a restore starts without an open transaction. So the feed now sends a backup an empty change just before the restore, which makes the times up to it exact. A first part that is too large
+gets a step with only those times. No later step follows it, so release 0.5.0 never joins it. `hasExactStateBetweenWriteAndLargeRestore` and `hasExactStateBeforeRestoreThatAgentReadsUnfinished` failed before.
+
 **Open.** The gap remains if neither restore reaches the agent as one change: it exceeds 4 MiB, replaces all records, or spans the end of a window.
-A step cannot be larger, since it shares an entry of 8 MiB with its change. These tests of `AbsentAgentRestoreTest` are expected to fail. A model that wrote them found the last two cases, which need only one restore; no fix was tried for those.
+A step cannot be larger, since it shares an entry of 8 MiB with its change. These tests of `AbsentAgentRestoreTest` are expected to fail. A model that wrote them found the last case, which needs only one restore; no fix was tried for it.
 
 | Case | Tests |
 |---|---|
 | Two large restores, or a purge or an arrival before one | `hasStateBetweenTwoLargeRestores`, `hasStateBetweenPurgeAndLargeRestore`, `hasStateBetweenArrivalAndLargeRestore` |
 | Two restores that each span the end of a window | `hasStateBetweenTwoRestoresThatAgentReadsUnfinished` |
 | A restore that replaces all records. It removes the journal too, so the agent misses even an ordinary write before it. | `hasStateBetweenTwoRestoresThatReplaceAllRecords`, `hasStateBetweenWriteAndRestoreThatReplacesAllRecords` |
-| One large or unfinished restore. The agent has the last write before it, but the snapshot ends the chain's exact times there, so it offers the right values as an earlier state. | `hasExactStateBetweenWriteAndLargeRestore`, `hasExactStateBeforeRestoreThatAgentReadsUnfinished` |
 
 | Other attempt | Result |
 |---|---|

@@ -39,7 +39,9 @@ final class CustomerUpdate {
     private StoredHeader header;
     private @Nullable List<BackupChain> chains;
     private long lastChangeTime;
-    private long lastWriteTime;
+
+    /** The events prove that every cut up to it is whole. */
+    private long lastCutTime;
 
     private CustomerUpdate(Repository repository, DigestHeader source, PartitionProgress progress) {
         this.repository = repository;
@@ -154,8 +156,10 @@ final class CustomerUpdate {
         }
         lastChangeTime = change.getTime();
         if (Versions.isWrite(change)) {
-            lastWriteTime = change.getTime();
             mutations.add(PartRecords.encodeWrite(change, new Stamp(incarnation, change.getTime()), presentHeader));
+        }
+        if (Versions.isWrite(change) || change.getEndsIdlePeriod()) {
+            lastCutTime = change.getTime();
         }
     }
 
@@ -295,7 +299,7 @@ final class CustomerUpdate {
             long endTime = Math.max(chain.getEndTime(), isCurrent ? computeReadTime() : 0);
             StoredRecord write = repository.findLastWrite(digest, chain, endTime);
             long writeTime = Math.max(
-                    isCurrent ? lastWriteTime : 0,
+                    isCurrent ? lastCutTime : 0,
                     write == null ? 0 : Versions.getStamp(write).time());
             // The customer's next part is prepared after its last write, so every cut up to that write is whole.
             list.add(chain.toBuilder()

@@ -73,6 +73,10 @@ public final class SystemKeys {
         return SystemRecordKind.findKind(key) == SystemRecordKind.REPLACED_RECORDS;
     }
 
+    public static boolean isRestoreStepKey(Slice key) {
+        return isReplacedRecordsKey(key) && key.getLength() > JOURNAL_TIME_OFFSET + Long.BYTES;
+    }
+
     private static ByteString createTimeKey(SystemRecordKind kind, long commitTime) {
         return UnsafeByteOperations.unsafeWrap(ByteBuffer.allocate(JOURNAL_TIME_OFFSET + Long.BYTES)
                 .put(PREFIX)

@@ -282,16 +282,28 @@ final class PageWriter {
         long time = scannedTime[0];
         window.setCustomerTime(time);
         if (time < Math.min(endTime, header.getCommitTime()) && (time == knownTime || !isFull())) {
-            JournalReader.Entry next = breaks.isEmpty() ? null : breaks.getFirst();
-            long breakTime = next == null ? header.getCommitTime() : next.time();
-            if (isForBackup
-                    && new RestoreStepReader(customers.getStore(), digest).startsAfter(breakTime, time, endTime)) {
-                // A postponement would end the chain, which the next window continues with that restore.
-                window.setCustomerTime(endTime);
-            } else if ((next == null || !tryWriteRestore(next, time, customerId))
-                    && tryPassGap(FeedGap.createForBreak(digest, header, time, next, endTime))) {
-                startSnapshot(next, customerId);
+            passBreak(time, breaks.isEmpty() ? null : breaks.getFirst(), customerId);
+        }
+    }
+
+    /** The chain ends at {@code knownTime}, and {@code next} is the first entry after it. */
+    private void passBreak(long knownTime, JournalReader.@Nullable Entry next, ByteString customerId) {
+        long restoreTime =
+                isForBackup ? new RestoreStepReader(customers.getStore(), digest).findStartTime(knownTime) : 0;
+        if (restoreTime > endTime) {
+            // A postponement would end the chain, which the next window continues with that restore.
+            window.setCustomerTime(endTime);
+        } else if ((next == null || !tryWriteRestore(next, knownTime, customerId))
+                && tryPassGap(FeedGap.createForBreak(digest, header, knownTime, next, endTime))) {
+            if (restoreTime > knownTime + 1) {
+                // A restore starts without an open transaction. The event takes no room, so the snapshot starts in this
+                // page.
+                page.addEvents(createEvent(ChangeEventType.CHANGE_EVENT_TYPE_CHANGE)
+                        .setCustomerId(customerId)
+                        .setTime(restoreTime - 1)
+                        .setEndsIdlePeriod(true));
             }
+            startSnapshot(next, customerId);
         }
     }
 

@@ -40,10 +40,22 @@ record RestoreStepReader(RecordStore store, Digest digest) {
         return true;
     }
 
-    /** Returns whether the restore with a step at {@code stepTime} is the first change since {@code knownTime}, and follows {@code endTime}. */
-    boolean startsAfter(long stepTime, long knownTime, long endTime) {
-        NavigableMap<Long, RestoreStep> stepsByTime = stepTime > endTime ? readSteps(stepTime, knownTime) : null;
-        return stepsByTime != null && stepsByTime.firstKey() > endTime;
+    /** Returns the time of the first change since {@code knownTime} if it is known to start a restore, and otherwise 0. */
+    long findStartTime(long knownTime) {
+        long[] startTime = {0};
+        // Version 1 selects deletion markers too, so the scan passes at most the change's ReplacedRecords.
+        int[] remainingCount = {2};
+        store.scanSlice(digest, SystemKeys.forReplacedRecords(knownTime + 1), 1, Long.MAX_VALUE, record -> {
+            if (SystemKeys.isRestoreStepKey(record.getKey())) {
+                RestoreStep step = record.getValue().parseMessage(RestoreStep.parser());
+                startTime[0] = step.getPreviousTime() <= knownTime && step.getStartTime() > knownTime
+                        ? step.getStartTime()
+                        : 0;
+                return false;
+            }
+            return --remainingCount[0] > 0;
+        });
+        return startTime[0];
     }
 
     private @Nullable NavigableMap<Long, RestoreStep> readSteps(long endTime, long knownTime) {

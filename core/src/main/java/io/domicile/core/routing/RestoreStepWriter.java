@@ -34,7 +34,7 @@ final class RestoreStepWriter {
 
     /**
      * Returns {@code encodedChange}, which follows the change at {@code previousTime}, with its step. Returns null if that change
-     * lacks its step, or if the restore is too large.
+     * lacks its step, or if the restore is too large. A first step that is too large has only its times, and no successor.
      */
     static @Nullable Slice addRestoreStep(
             Placement placement,
@@ -49,14 +49,17 @@ final class RestoreStepWriter {
                 : findStep(recordReader, previousTime);
         // The step repeats at most the bytes of its change.
         long totalBytes = previous == null ? 0 : previous.getTotalBytes() + encodedChange.getLength();
-        if (previous == null || 2 * totalBytes > Limits.MAX_TRANSACTION_BYTES) {
+        boolean isTooLarge = 2 * totalBytes > Limits.MAX_TRANSACTION_BYTES;
+        if (previous == null || (isTooLarge && previous.getStartTime() != commitTime)) {
             return null;
         }
         RestoreStep.Builder step = RestoreStep.newBuilder()
                 .setStartTime(previous.getStartTime())
                 .setPreviousTime(previousTime)
                 .setTotalBytes(totalBytes);
-        for (RecordView each = change.readFirstMutation(); each != null; each = change.readNextMutation()) {
+        for (RecordView each = change.readFirstMutation();
+                each != null && !isTooLarge;
+                each = change.readNextMutation()) {
             if (!SystemKeys.isSystemKey(each.getKey()) || SystemKeys.isBackedUp(each.getKey())) {
                 step.addMutations(each.toMessage());
             }

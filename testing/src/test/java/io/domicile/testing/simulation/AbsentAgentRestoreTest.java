@@ -8,6 +8,7 @@ import com.google.protobuf.ByteString;
 import io.domicile.core.customer.SystemKeys;
 import io.domicile.core.customer.UndoneWrites;
 import io.domicile.protocol.FeatureSet;
+import io.domicile.protocol.Limits;
 import io.domicile.protocol.codec.Slice;
 import io.domicile.protocol.wire.BackupChain;
 import io.domicile.protocol.wire.BackupChains;
@@ -146,11 +147,28 @@ class AbsentAgentRestoreTest {
         });
     }
 
-    /** The earlier state that the agent offers does have the right values. */
     @Test
-    @ExpectedToFail(
-            value = "A late snapshot ends the exact times at the last write",
-            withExceptions = KnownBugException.class)
+    void hasExactStateBeforeRestoreWhoseFirstPartIsTooLargeForStep() {
+        BackupScript.run(backups -> {
+            String largeValue = "v".repeat(Limits.MAX_VALUE_BYTES);
+            RestoreRecords.Builder first = stopAgentAndCreatePart(backups, "key", largeValue);
+            backups.script.write(EU, "key", "first");
+            long timeBefore = backups.takeTime(EU);
+            long epoch = sendFirstPart(backups, first);
+            long timeDuring = backups.takeTime(EU);
+            sendLastPart(backups, createPart(backups, "other", "small"), epoch);
+
+            long newestTime = startAgent(backups);
+
+            assertThat(backups.readExactValues(EU, timeBefore)).containsExactly("first");
+            assertThat(backups.readExactValues(EU, timeDuring)).isEmpty();
+            assertThat(backups.readExactValues(EU, newestTime))
+                    .extracting(String::length)
+                    .containsExactly(largeValue.length(), "small".length());
+        });
+    }
+
+    @Test
     void hasExactStateBetweenWriteAndLargeRestore() {
         BackupScript.run(backups -> {
             backups.getAgent(EU).stop(false);
@@ -266,11 +284,7 @@ class AbsentAgentRestoreTest {
         });
     }
 
-    /** The earlier state that the agent offers does have the right values. */
     @Test
-    @ExpectedToFail(
-            value = "A late snapshot ends the exact times at the last write",
-            withExceptions = KnownBugException.class)
     void hasExactStateBeforeRestoreThatAgentReadsUnfinished() {
         BackupScript.run(backups -> {
             long epoch = sendFirstPart(backups, stopAgentAndCreatePart(backups, "key", "first"));
