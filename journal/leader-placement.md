@@ -70,9 +70,12 @@ The receiver applied 65,000 to 120,000 entries per second, with its unsaved chan
 | 0.5.0 | 7% | 56,051 | 10,000 | 52; 71 | 235 |
 | The controller | 16% | 0, apart from starved generators | 8,678 | 37; 80 | 1,181 |
 | Steps by the size of the overload; shared connections | One server at 36% | 0 | 1,125 | 28; 45 | 471 |
+| The same, on the same hosts, without shared connections | | 0 | 1,071 | 29; 93, and 45 for half of the nodes | 472 |
 
 In the second run, a survivor with half of its cores stolen had given its own groups to `eu-1`, and won them back in the takeover. It then needed 9 s to shed them: healthy targets on such hosts have delays of 15 to 20 ms, and two
 transfers exceeded their timeout of 150 ms.
+
+Later changes against needless handovers were not run at full size.
 
 The target of 20 s is missed. Of the 45 s, 9 s precede listening, 18 s are the catch-up, and 18 s are the steps of a cold process. With four peers per region, a survivor's shard reads its log four times. One pass for all
 receivers, and a shorter start, were not tried.

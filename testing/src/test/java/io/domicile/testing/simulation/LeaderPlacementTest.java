@@ -4,6 +4,7 @@ import static io.domicile.testing.simulation.FaultScript.EU;
 import static io.domicile.testing.simulation.FaultScript.PARTITION_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.domicile.protocol.Topology;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -112,16 +113,19 @@ class LeaderPlacementTest {
         });
     }
 
-    @Test
-    void busyNodesWithoutAQueueKeepTheirGroupsAndTakeThemBack() {
-        LoadModel.runAtUtilization(92, model -> {
+    @ParameterizedTest
+    @ValueSource(ints = {78, 86, 90, 92})
+    void busyNodesWithoutAQueueKeepTheirGroupsAndTakeThemBack(int percent) {
+        LoadModel.runAtUtilization(percent, model -> {
             assertSettled(model, 5_000);
 
             model.getNode(0).machine.pause();
             model.runForMillis(1_000);
             model.getNode(0).machine.resume();
             model.runForMillis(25_000);
-            assertThat(model.listLedHomes(0)).hasSize(PARTITION_COUNT).containsOnly(0);
+            for (int region = 0; region < Topology.REGION_COUNT; region++) {
+                assertThat(model.listLedHomes(region)).hasSize(PARTITION_COUNT).containsOnly(region);
+            }
         });
     }
 
