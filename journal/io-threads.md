@@ -73,8 +73,39 @@ A shard uses the first bold row from 25% utilization, and the second from 50%. T
 | One caller: read p50; write p50 | 0.26; 1.47 | 0.25; 1.39, since nothing is shared |
 | 512 callers that wait for each answer: operations/s | 186,000 | **126,000** |
 
-The final build, with both policies, then had 0.53 packets and 34.6 µs on six nodes, and its clients 14.4 µs. The 512 callers reached 170,000 operations/s, against 189,000 on its parent.
+## The final build against its parent
+
+It is `3dd0a7e0`. Three pairs of runs alternated with its parent, and the host withheld about five cores in the third.
+
+| | Parent | Shared connections |
+|---|---|---|
+| Six nodes at 384,000 operations/s: packets | 1.54; 1.63; 1.13 | 0.53; 0.54; 0.36 |
+| Server µs | 38.8; 39.4; 29.7 | 32.8; 30.6; 25.9 |
+| Of which loops | 34.0; 34.9; 25.6 | 21.0; 18.7; 17.1 |
+| Client µs | 21.4; 21.1; 17.5 | 14.8; 12.1; 13.3 |
+| Read p50 | 1.9; 1.7; 3.6 | 2.9; 2.6; 5.8 |
+| 512 callers that wait for each answer: operations/s | 192,000; 193,000; 167,000 | 181,000; 179,000; 173,000 |
+| Their read p99 | 1.5; 1.5; 2.7 | 3.0; 3.0; 3.4 |
+
+These runs had `SharingTrial.MIN_RATE_SHARE` at 0.95. **The product has 0.92,** with which one run each gave 0.53 packets and 34.6 µs, and 170,000 operations/s against 189,000 for the 512 callers.
+
 With three nodes at 192,000 operations/s, 22 moves/s and `eu-1` paused and restarted, `bank` held: the longest write took 0.84 s, and `done` 3.0 s at p99.
+For 10 s each at that rate, a client of 0.5.0 with these nodes, and this client with nodes of 0.5.0, had no retry, miss or wrong answer.
+
+**At full size the gain is smaller.** `eu` ran once with each build on the same 18 servers, at 960,000 operations/s, and both runs held. The figures are from before the region loss.
+
+| Per operation | Parent | Shared connections |
+|---|---|---|
+| Busy CPU time, µs | 75.4 | 67.6 |
+| In the process; outside it | 46.1; 29.3 | 43.1; 24.5 |
+| Loops: in user mode; in the kernel | 26.2; 9.7 | 21.7; 4.8 |
+| Other threads, with the I/O thread | 0.7 | 6.8 |
+| TCP segments, including the tunnel's own | 3.7 | 2.1 |
+| Cycles of the shards | 0.10 | 0.09 |
+| Over the whole run, in ms: read p50; write p50 | 10.0; 25.1 | 7.5; 17.4 |
+
+**So the minimum of 27 µs is missed, and that of 0.6 packets is not shown.** The product's own packets were not counted; the ratio of the segments extrapolates to about 0.7.
+The I/O thread takes back two thirds of what the loops save, and the loops run nearly as many cycles as before.
 
 ## Wrong guesses
 
@@ -85,7 +116,11 @@ With three nodes at 192,000 operations/s, 22 moves/s and `eu-1` paused and resta
 
 ## What remains
 
+- Longer cycles are the next step. On one machine 2 ms and 800 µs saved another 5 µs, and behind a tunnel their latency would not show. The cycle count suggests that few shards at full size
+  reached the 50% that selects them.
+- Callers that wait for each answer still lose 6 to 10% of their throughput at half load, and the trials double their read p99.
 - Requests from other regions have a packet each, and so have heartbeats. At full size that is about 0.25 per operation, so the target of 0.25 in all needs them to be relayed or delayed.
 - A node has one I/O thread, which used 0.3 to 0.55 cores. Nodes with more than eight shards do not share; they would need a thread per group of shards.
 - When a client gives up one shard, it resets the shared connection, and so reconnects to the node's other shards too.
+- Clients and peers fill the same inbound ring, so a flood of client sections could drop replication frames, which Raft must then repeat.
 - The simulator has no shared connections. It already loses and reorders peer frames, but keeps the order of a client's frames to one shard.
