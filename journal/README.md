@@ -141,6 +141,7 @@ Each page records one design decision: the problem, the options with their numbe
 - [The independent promise check](promise-check.md)
 - [Independent checks of version 0.3.0](checks-of-0.3.0.md)
 - [Checks of 0.4.0](checks-of-0.4.0.md)
+- [Checks of 0.6.0](checks-of-0.6.0.md)
 - [Leads about maps and moves that got no fix](leads-map-and-moves.md)
 - [Leads on discarded entries](leads-on-sequence-offsets.md)
 - [Two suspected losses that did not reproduce](leads-on-votes-and-sparse-files.md)
