@@ -180,7 +180,7 @@ class LostHistoryIT {
             String exported = steps.runCommand(exportCommand + " " + source);
             Path file = Files.writeString(steps.directory().resolve("binary.jsonl"), exported.replace(source, target));
 
-            steps.runCommand("import " + file);
+            steps.runCommand("import --overwrite " + file);
 
             for (String keyPrefix : keyPrefixes) {
                 assertThatThrownBy(() -> sendWrite.accept(target, keyPrefix)).hasMessageContaining("before an export");
