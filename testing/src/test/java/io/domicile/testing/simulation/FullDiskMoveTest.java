@@ -12,10 +12,7 @@ import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.Request;
 import io.domicile.protocol.wire.Response;
 import io.domicile.storage.LogPriority;
-import io.domicile.testing.KnownBugException;
-import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** On full disks, the steps of many unfinished moves leave the log's reserve to revocations, votes and starts. */
 class FullDiskMoveTest {
@@ -33,12 +30,11 @@ class FullDiskMoveTest {
             script.neighbors.forEach(neighbor -> startAndAbortMove(script, neighbor));
             script.runForMillis(10_000);
 
-            assertLogReserveIsUnused(listMinPriorities(script, US));
+            assertLogReserveIsUnused(script, US);
         });
     }
 
     @Test
-    @ExpectedToFail(value = "A freeze reserves no log space for its commit", withExceptions = KnownBugException.class)
     void cutoversLeaveLogReserveOfSource() {
         FaultScript.runWithNeighbors(CUSTOMER_COUNT, ShardSettings.DEFAULT, script -> {
             // No move may reach done, whose residency check supports fewer customers.
@@ -51,10 +47,9 @@ class FullDiskMoveTest {
             script.healLinks();
             script.runForMillis(20_000);
 
-            List<LogPriority> priorities = listMinPriorities(script, EU);
+            assertLogReserveIsUnused(script, EU);
             script.cluster.listNodes(EU).forEach(node -> node.getDevice().disk.setCapacityBytes(Long.MAX_VALUE));
             script.waitUntil(() -> script.sumCounters(EU, "moves_committed") >= CUSTOMER_COUNT);
-            KnownBugException.checkPromise(() -> assertLogReserveIsUnused(priorities));
         });
     }
 
@@ -104,14 +99,10 @@ class FullDiskMoveTest {
         return response;
     }
 
-    private static List<LogPriority> listMinPriorities(FaultScript script, int jurisdiction) {
-        return script.cluster.listNodes(jurisdiction).stream()
-                .filter(SimulatedNode::isRunning)
-                .map(node -> node.findShard(0).log.getMinPriority())
-                .toList();
-    }
-
-    private static void assertLogReserveIsUnused(List<LogPriority> minPriorities) {
-        assertThat(minPriorities).allMatch(priority -> priority.compareTo(LogPriority.CATALOG_EDIT) <= 0);
+    private static void assertLogReserveIsUnused(FaultScript script, int jurisdiction) {
+        assertThat(script.cluster.listNodes(jurisdiction))
+                .filteredOn(SimulatedNode::isRunning)
+                .extracting(node -> node.findShard(0).log.getMinPriority())
+                .allMatch(priority -> priority.compareTo(LogPriority.CATALOG_EDIT) <= 0);
     }
 }
