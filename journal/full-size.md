@@ -11,7 +11,9 @@ The smallest cluster that answers it has the twelve servers of 8 cores that the 
 If it holds: do all three jurisdictions hold at 2.4 M operations/s with 60 M customers and 55 moves/s? Only that run has erasures in the retained log of a full-size shard, and
 border links between many nodes. It needs the 36 servers that the target allows, so that none has more customers than in `eu` alone, and 15 generators.
 
-## The run has not happened
+## The run did not happen in 0.4.0
+
+[Later runs](where-the-time-goes.md) answer the question.
 
 Separate machines are used only once all [scale workloads](../docs/benchmark.md#scale-workloads) pass on one. `scale-restart` does not, and the run with
 [data four times the memory](cold-reads.md#version-040-on-an-idle-machine) fails one percentile. So nothing of 0.4.0 is measured at this size, and the sizing in the manual is extrapolated.

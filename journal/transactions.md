@@ -123,3 +123,13 @@ Each client has its own limit, so hundreds of clients can still queue for one lo
 A payment takes 4.6 times the CPU time of a one-customer payment, and **the minimum of 3.5 is missed.** It has four entries with 13 mutations against one with three.
 The profile is flat: parsing the work in headers, its lookup in the store, and decoding the steps are about 3% each. Only removing the forget could close
 much of the gap. Delaying it until the payee's next change would help only with few customers. Using the link as the decision needs another way to drain before a move or an erasure. Neither is built.
+
+## Slow disks are no congestion
+
+With every sync 150 ms slower, each decide took over 250 ms, so the windows shrank to their minimum: 158 of 1,000 transfers/s, beside 8,000 other operations.
+
+| Option | Judgement |
+|---|---|
+| A larger minimum window | Made plain reads miss in an earlier trial. |
+| Subtract the shortest recent latency | Not built. Under lasting overload that minimum rises too. |
+| A decide reports the duration of its commit. The window reacts to the rest, and the intent timeout is at least four mean commits. | Chosen: 1,010 transfers/s in one run. The two parts were not measured apart, and the overloaded `transfers` workload was not run again. |
