@@ -91,4 +91,5 @@ were not tried.
 | `SlowNodeTest`, planted bug `LATE_TICKS_IGNORED` | A new test finds it. In the old one, the pauses also lengthened syncs. |
 | `HomeFollowingTest.customerStaysWhileItsRegionTakesItsGroupsBack` | A queue on all nodes keeps the last group away, in place of a utilization. |
 | `BacklogPacerTest`, and three Raft scripts with a paced backlog | They expect the exact entries of the new schedule. |
+| `FullDiskMoveTest.cutoversLeaveLogReserveOfSource` | Unchanged. It failed from the controller's commit on, although no leader changes while the logs fill: 34 moves froze within 200 ms, and their commits are always admitted. A full log now admits four at once. |
 | `UtilizationTest` | `QueueMeterTest` and `UtilizationMeterTest` replace it. |

@@ -1,5 +1,6 @@
 package io.domicile.core.move;
 
+import io.domicile.storage.LogPriority;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.routing.OwnedCustomer;
@@ -56,6 +57,9 @@ final class Transfer {
 
     private static final long MIN_KEY_MEMORY_BYTES = 64 << 10;
 
+    /** While the log cannot grow, this limits the commits that have been admitted but have yet to take their space. */
+    private static final int MAX_FULL_DISK_FREEZES = 4;
+
     private final ShardSettings settings;
     private final LocalClock clock;
     private final Counters counters;
@@ -80,6 +84,7 @@ final class Transfer {
 
     private long progressChangedBytes;
 
+    private boolean hasFreeze;
     private boolean finalChunkRead;
     private boolean hasReply;
 
@@ -144,14 +149,21 @@ final class Transfer {
         return !acknowledgement.getClosed();
     }
 
+    /** Returns whether the customer is frozen, or its freeze is proposed. */
+    boolean hasFreeze() {
+        return hasFreeze;
+    }
+
     /**
      * Takes the next step. Returns the delay until the one after it, or {@link MoveDriver#PROPOSED}.
      *
+     * @param slots those of the destination, which contain this transfer
      * @param maxWindowBytes the unacknowledged bytes from which no batch is read; one batch is always allowed
      * @param batch an empty buffer, which the caller clears
      */
-    long advance(OwnedCustomer customer, Move move, long maxWindowBytes, ProtoWriter batch) {
+    long advance(OwnedCustomer customer, Move move, TransferSlots slots, long maxWindowBytes, ProtoWriter batch) {
         boolean frozen = move.getState() == MoveState.MOVE_STATE_CUTTING_OVER;
+        hasFreeze = frozen;
         finalChunkRead &= frozen && customer.getHeader().getVersion() == batchVersion;
         checkProgress(customer.getDigest());
         long nowMillis = clock.getNowMillis();
@@ -178,13 +190,15 @@ final class Transfer {
         }
         if (stream.isDrained() && !frozen && isFreezeDue(nowMillis)) {
             // The freeze starts the erasure at the source. Its commit or thaw is always admitted.
-            if (!customer.admitsErasure()) {
+            if (!customer.admitsErasure()
+ || (!customer.admitsChange(LogPriority.PERIODIC) && slots.countFreezes() >= MAX_FULL_DISK_FREEZES)) {
                 return POLL_MILLIS;
             }
             if (!customer.tryDrainTransactions()) {
                 return DRAIN_POLL_MILLIS;
             }
             freezeTimer.recordFreeze(nowMillis);
+            hasFreeze = true;
             return proposeFrozen(customer, move, true);
         }
         if (!frozen && resumePoints.tryProposePoint(customer, stream, export)) {

@@ -32,6 +32,10 @@ final class TransferSlots {
         }
     }
 
+    long countFreezes() {
+        return transfers.stream().filter(Transfer::hasFreeze).count();
+    }
+
     int getQueuedCount() {
         return queue.size();
     }
