@@ -596,7 +596,8 @@ public final class MoveDriver {
             slots.addTransfer(progress.transfer);
         }
         long maxWindowBytes = slots.computeWindowShare(progress.transfer, settings.getMoveWindowBytes());
-        return progress.transfer.advance(customer, move, getSlots(progress.transfer.getDestination()), maxWindowBytes, batch);
+        return progress.transfer.advance(
+                customer, move, getSlots(progress.transfer.getDestination()), maxWindowBytes, batch);
     }
 
     private boolean hasNoLinks(OwnedCustomer customer) {

@@ -1,6 +1,5 @@
 package io.domicile.core.move;
 
-import io.domicile.storage.LogPriority;
 import io.domicile.core.customer.Moves;
 import io.domicile.core.host.ShardSettings;
 import io.domicile.core.routing.OwnedCustomer;
@@ -21,6 +20,7 @@ import io.domicile.protocol.wire.MoveChunk;
 import io.domicile.protocol.wire.MoveState;
 import io.domicile.protocol.wire.StreamAcknowledgement;
 import io.domicile.protocol.wire.StreamChunk;
+import io.domicile.storage.LogPriority;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -191,7 +191,8 @@ final class Transfer {
         if (stream.isDrained() && !frozen && isFreezeDue(nowMillis)) {
             // The freeze starts the erasure at the source. Its commit or thaw is always admitted.
             if (!customer.admitsErasure()
- || (!customer.admitsChange(LogPriority.PERIODIC) && slots.countFreezes() >= MAX_FULL_DISK_FREEZES)) {
+                    || (!customer.admitsChange(LogPriority.PERIODIC)
+                            && slots.countFreezes() >= MAX_FULL_DISK_FREEZES)) {
                 return POLL_MILLIS;
             }
             if (!customer.tryDrainTransactions()) {

@@ -194,7 +194,8 @@ public final class ReplicaLifecycle {
 
     /** Counts the partitions without an open replica whose data is being erased. On a full disk, that ends without a checkpoint. */
     public int countErasingReplicas() {
-        return droppingPartitions.size() + (purger.hasCheckpointCapacity() ? erasingPartitions.size() : rangePurgeWaiters.size());
+        return droppingPartitions.size()
+                + (purger.hasCheckpointCapacity() ? erasingPartitions.size() : rangePurgeWaiters.size());
     }
 
     public void confirmMap() {
