@@ -17,10 +17,11 @@ class LicensesIT {
 
     @Test
     void listsEveryShippedLibrary() throws IOException {
-        try (Stream<Path> files = Files.list(HOME.resolve("cli/target/lib"))) {
+        try (Stream<Path> files = Files.walk(HOME.resolve("cli/target/lib"))) {
             assertThat(HOME.resolve("licenses/README.md"))
                     .content()
-                    .contains(files.map(file -> file.getFileName().toString())
+                    .contains(files.filter(Files::isRegularFile)
+                            .map(file -> file.getFileName().toString())
                             .filter(name -> !name.startsWith("domicile-"))
                             .map(name -> name.replaceFirst("(.*?[-_]).*", "`$1*`"))
                             .toList());
