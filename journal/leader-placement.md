@@ -75,7 +75,7 @@ The receiver applied 65,000 to 120,000 entries per second, with its unsaved chan
 In the second run, a survivor with half of its cores stolen had given its own groups to `eu-1`, and won them back in the takeover. It then needed 9 s to shed them: healthy targets on such hosts have delays of 15 to 20 ms, and two
 transfers exceeded their timeout of 150 ms.
 
-Later changes against needless handovers were not run at full size.
+Later changes against needless handovers did not lower their number in [the next run](where-the-time-goes.md).
 
 The target of 20 s is missed. Of the 45 s, 9 s precede listening, 18 s are the catch-up, and 18 s are the steps of a cold process. With four peers per region, a survivor's shard reads its log four times. With all three jurisdictions, those
 passes read 780 MB/s per node, saturated every survivor, and caused 1,702 misses. The larger share that an overloaded shard gives to backlogs probably made that worse. One pass for all receivers, and a shorter start,
