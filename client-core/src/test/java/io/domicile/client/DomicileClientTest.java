@@ -265,6 +265,11 @@ class DomicileClientTest {
 
     @Test
     void refusesToWaitForAFutureOnAnIoThread() throws Exception {
+        CompletableFuture<GetResult> completed = client.get("eu:1", "key");
+        completed.join();
+        assertThat(catchInCallback(completed::join)).isNull();
+
+        // The reports come last: their handshakes with all nodes can delay a later call until it fails as unavailable.
         List<ThrowingCallable> waits = List.of(
                 () -> client.get("eu:1", "key").join(),
                 () -> client.get("eu:1", "key").get(),
@@ -276,10 +281,6 @@ class DomicileClientTest {
                     .isInstanceOf(IllegalStateException.class)
                     .hasMessageContaining("I/O thread");
         }
-
-        CompletableFuture<GetResult> completed = client.get("eu:1", "key");
-        completed.join();
-        assertThat(catchInCallback(completed::join)).isNull();
     }
 
     private Throwable catchInCallback(ThrowingCallable callback) throws Exception {
