@@ -112,6 +112,7 @@ class ConditionalPutsIT {
         assertValue("concurrent", List.of("hot"));
         assertValue("imported", List.of("cold", "idle"));
         assertThat(outcome.conflictsByKey()).isEqualTo(Map.of("hot", Conflict.CONCURRENT_WRITER));
+        assertThat(Conflict.CONCURRENT_WRITER).extracting("detail").asString().contains("during 8 attempts");
     }
 
     @Test

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -43,6 +46,19 @@ record Release(String commit, boolean hasSharedLog) {
             command.remove(ClusterExtension.SHARDS_OPTION);
         }
         return CommandResult.runCommand(command);
+    }
+
+    /** Returns a loader of the release's jars that shares no class with this version. */
+    URLClassLoader createClassLoader() throws IOException {
+        runCommand("--version").requireSuccess();
+        List<URL> jars = new ArrayList<>();
+        try (DirectoryStream<Path> files =
+                Files.newDirectoryStream(extractSource().resolve("cli/target/lib"))) {
+            for (Path file : files) {
+                jars.add(file.toUri().toURL());
+            }
+        }
+        return new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
     }
 
     private Path extractSource() {

@@ -42,7 +42,7 @@ class ManyKeysRestoreTest {
                         "key-",
                         /* exceedsLimit= */ false,
                         DamageRepairTest::createRestore))
-                .isFalse();
+                .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
     }
 
     @Test
@@ -50,31 +50,37 @@ class ManyKeysRestoreTest {
         restoreLongKeys(script -> acceptLoss(script, "exceed 8388608 bytes"));
     }
 
-    @Test
-    void restoreKeepsOldestOfManyKeys() {
-        assertThat(restoreLongKeys(script -> {
-                    Request.Builder lastPart = createRestore(script);
-                    lastPart.getRestoreRecordsBuilder()
-                            .setPreviousEpoch(
-                                    resendResults(script, /* isInterrupted= */ false, /* acceptsLostKeys= */ false));
-                    return lastPart;
-                }))
-                .isFalse();
+    @ParameterizedTest
+    @ValueSource(ints = {FeatureSet.RELEASE_0_5_LEVEL, FeatureSet.RELEASE_0_6_LEVEL})
+    void restoreKeepsOldestOfManyKeys(int featureLevel) {
+        assertThat(restoreManySmallResults(
+                        featureLevel,
+                        LONG_KEY_COUNT,
+                        LONG_KEY_PREFIX,
+                        /* exceedsLimit= */ true,
+                        script -> {
+                            Request.Builder lastPart = createRestore(script);
+                            lastPart.getRestoreRecordsBuilder()
+                                    .setPreviousEpoch(resendResults(
+                                            script, /* isInterrupted= */ false, /* acceptsLostKeys= */ false));
+                            return lastPart;
+                        }))
+                .isEqualTo(FailureCode.FAILURE_CODE_OUTCOME_UNKNOWN);
     }
 
     @Test
     void refusesKeyThatInterruptedRestoreHasDropped() {
-        boolean isRepeated = restoreLongKeys(script -> {
+        FailureCode failureCode = restoreLongKeys(script -> {
             resendResults(script, /* isInterrupted= */ true, /* acceptsLostKeys= */ false);
             return acceptLoss(script, "an interrupted restore has dropped idempotency keys");
         });
 
-        assertThat(isRepeated).isFalse();
+        assertThat(failureCode).isEqualTo(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
     }
 
     @Test
     void refusesOldestOfManyKeysThatOnlyOtherReplicasCouldRead() {
-        boolean isRepeated = restoreLongKeys(script -> {
+        FailureCode failureCode = restoreLongKeys(script -> {
             damageText(script, script.getNode(EU, 0), LONG_KEY_PREFIX + 0, /* failsReads= */ false);
             assertThat(script.call(EU, script.createGet("large")).hasFailure()).isTrue();
             assertThat(script.cluster.listNodes(EU))
@@ -90,7 +96,7 @@ class ManyKeysRestoreTest {
             return lastPart;
         });
 
-        assertThat(isRepeated).isFalse();
+        assertThat(failureCode).isEqualTo(FailureCode.FAILURE_CODE_RECORDS_DAMAGED);
     }
 
     /** The first part has {@code listed_version}, although no refusal below level 2 asks for it. */
@@ -159,19 +165,19 @@ class ManyKeysRestoreTest {
         return epoch[0];
     }
 
-    private static boolean restoreLongKeys(Function<FaultScript, Request.Builder> lastPartFactory) {
+    private static FailureCode restoreLongKeys(Function<FaultScript, Request.Builder> lastPartFactory) {
         return restoreManySmallResults(
                 FeatureSet.HIGHEST.level(), LONG_KEY_COUNT, LONG_KEY_PREFIX, /* exceedsLimit= */ true, lastPartFactory);
     }
 
-    /** Returns whether the repeat of the oldest write takes effect again. */
-    private static boolean restoreManySmallResults(
+    /** Returns the failure of the oldest write's repeat: an unknown outcome if its key was kept without the result, and damage if it was lost. */
+    private static FailureCode restoreManySmallResults(
             int featureLevel,
             int writeCount,
             String keyPrefix,
             boolean exceedsLimit,
             Function<FaultScript, Request.Builder> lastPartFactory) {
-        boolean[] isRepeated = {false};
+        FailureCode[] failureCode = new FailureCode[1];
         Topology topology = ScaleSimulation.createTopology(1, FaultScript.PARTITION_COUNT, featureLevel);
         FaultScript.runWithoutCustomer(topology, FaultScript.createCheckpointingSettings(), script -> {
             script.initializeCustomer();
@@ -200,8 +206,10 @@ class ManyKeysRestoreTest {
 
             assertThat(newestVersion).isGreaterThan(oldestVersion);
             assertThat(sendWrite.applyAsLong(writes.getLast())).isEqualTo(newestVersion);
-            isRepeated[0] = sendWrite.applyAsLong(writes.getFirst()) > newestVersion;
+            failureCode[0] = script.await(script.startUnrecordedCall(writes.getFirst()))
+                    .getFailure()
+                    .getCode();
         });
-        return isRepeated[0];
+        return failureCode[0];
     }
 }

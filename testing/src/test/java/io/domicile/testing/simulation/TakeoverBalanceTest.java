@@ -28,7 +28,7 @@ class TakeoverBalanceTest {
             assertThat(countTakenGroups(script, leader)).isEqualTo(PARTITION_COUNT);
 
             model.setUtilization(normalPercent);
-            model.runForMillis(20_000);
+            model.runForMillis(10_000);
 
             assertThat(countTakenGroups(script, other)).isEqualTo(expectedCount);
             assertThat(script.getCounter(leader, "handovers_for_load")).isEqualTo(expectedCount);
